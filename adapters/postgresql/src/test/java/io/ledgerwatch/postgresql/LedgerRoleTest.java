@@ -217,6 +217,32 @@ class LedgerRoleTest extends OnASharedServer {
   }
 
   @Test
+  void soIsOneThatOwnsTheSchemaOfOthersTables() throws Exception {
+    StoreSettings settings = settings(PLAIN, Style.RELATIVE, TABLE);
+    server.execute("ALTER SCHEMA public OWNER TO postgres");
+    try {
+      assertThatThrownBy(() -> ADAPTER.claim(settings, NEEDS))
+          .hasMessageContaining("owns the schema public");
+    } finally {
+      server.execute(THEIRS);
+    }
+  }
+
+  @Test
+  void aTableThatTheUserHasAttachedToTheirsIsNotDropped() throws Exception {
+    StoreSettings settings =
+        settings(SUPERUSER, Style.RELATIVE, TABLE + "CREATE TABLE part (n int)");
+    ADAPTER.claim(settings, NEEDS);
+    server.execute(
+        "ALTER TABLE parts ATTACH PARTITION run.part DEFAULT; INSERT INTO parts VALUES (7)");
+
+    assertThatThrownBy(() -> ADAPTER.remove(settings)).hasMessageContaining("part of public.parts");
+
+    assertThat(server.column("TABLE parts")).containsExactly("7");
+    server.execute("ALTER TABLE parts DETACH PARTITION run.part");
+  }
+
+  @Test
   void aLoginMayOwnWhatItsOtherRunsHaveMade() throws IOException {
     StoreSettings other =
         OwnLedger.settings(

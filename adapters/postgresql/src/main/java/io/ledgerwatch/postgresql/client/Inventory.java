@@ -130,7 +130,11 @@ public record Inventory(SchemaNames layout) {
         SELECT format('%s, which the setup of the last run made, stays: %s depends on it',
           pg_describe_object(refclassid, refobjid, 0), pg_describe_object(classid, objid, objsubid))
         FROM ours JOIN pg_depend ON refclassid = class AND refobjid = id
-        WHERE (classid, objid) NOT IN (TABLE ours) LIMIT 1""";
+        WHERE (classid, objid) NOT IN (TABLE ours)
+        UNION ALL SELECT format('%s, which the setup of the last run made, stays: it is a part of %s',
+          inhrelid::regclass, inhparent::regclass)
+        FROM ours JOIN pg_inherits ON (class, id) = ('pg_class'::regclass, inhrelid)
+        WHERE (class, inhparent) NOT IN (TABLE ours) LIMIT 1""";
     Optional<String> held = Sql.text(connection, OURS + others, list.get());
     if (held.isPresent()) {
       throw new IllegalArgumentException(held.get().replaceAll("\\p{Cntrl}", "?"));

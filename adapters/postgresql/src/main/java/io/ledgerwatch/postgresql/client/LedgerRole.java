@@ -14,7 +14,10 @@ import java.util.Optional;
  * Any other login is that role itself, provided that it owns nothing of the user's.
  */
 record LedgerRole(SchemaNames layout) {
-  /** Words on a right of a role by which the server would let it harm what is no run's. */
+  /**
+   * Words on a right of a role by which the server would let it harm what is no run's. It may own
+   * this database, or a schema, if nobody else has a table there.
+   */
   private static final String OTHER_RIGHT =
       """
       WITH me AS (SELECT * FROM pg_roles WHERE oid = to_regrole(?)),
@@ -32,9 +35,10 @@ record LedgerRole(SchemaNames layout) {
           AND coalesce(o.schema, o.identity) NOT IN (TABLE runs)
           AND coalesce(o.schema, o.identity) !~ '^(pg_temp|ledgerwatch_[0-9a-f]{8}$)'
           AND (classid, objid) NOT IN (%s)
-          AND classid NOT IN ('pg_default_acl'::regclass, 'pg_namespace'::regclass)
-          AND ((classid, objid) <> (db.tableoid, db.oid) OR EXISTS (SELECT FROM pg_class
-            WHERE oid >= 16384 AND relkind = 'r' AND relowner <> me.oid))
+          AND classid <> 'pg_default_acl'::regclass
+          AND (o.type <> 'schema' AND (classid, objid) <> (db.tableoid, db.oid)
+            OR EXISTS (SELECT FROM pg_class WHERE oid >= 16384 AND relkind = 'r'
+              AND relowner <> me.oid AND objid IN (db.oid, relnamespace)))
       UNION ALL SELECT format('may set the sequence %%s (REVOKE UPDATE on it, also from PUBLIC)',
           seqrelid::regclass)
         FROM me, pg_sequence JOIN pg_class c ON c.oid = seqrelid
