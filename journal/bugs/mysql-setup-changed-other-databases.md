@@ -1,6 +1,6 @@
 # A MariaDB setup dropped the user's database
 
-**Found by** a model tester of own ledgers. The setup began `CREATE OR REPLACE DATABASE bank; USE bank;`, and `doctor` ran the first statement as root before it refused the second. A ledger's trigger could write anywhere too.
+**Found by** a model tester of own ledgers. The setup began `CREATE OR REPLACE DATABASE bank; USE bank;`, and `doctor` ran the first statement as root before it refused the second. A ledger's trigger could write anywhere too. A model tester of the tools did the same harm with an unedited dump, and with names that had their database.
 
 **Cause.** The guard was a list of statements, and everything else ran with the plan's login.
 

@@ -224,6 +224,10 @@ abstract class BinlogAdapter implements StoreAdapter {
           });
     } catch (IllegalArgumentException e) {
       remove(settings);
+      if (ownLogin) {
+        // The setup may have dropped the list that names it.
+        onSchema(settings, (schema, on) -> login.dropUnlisted(on));
+      }
       throw e;
     }
   }

@@ -67,7 +67,9 @@ record MariaSetup(Database database, Script script) {
     try (connection) {
       runCommands(connection, keeper);
     } finally {
-      new MariaInventory(database).take(keeper);
+      if (Contents.isMarked(keeper, database, MariaInventory.TABLE)) {
+        new MariaInventory(database).take(keeper);
+      }
     }
   }
 

@@ -56,6 +56,7 @@ final class MariaWriter implements AutoCloseable {
   /** Whether a commit on a read-only member would be that member's alone. */
   private final boolean hasReplicas;
 
+  private final String commit;
   private final Route own;
 
   /** Heartbeats and fences must not wait behind transfers that a pooler holds up. */
@@ -76,6 +77,8 @@ final class MariaWriter implements AutoCloseable {
     statements = new Statements(database, style);
     oneString = options.oneString();
     hasReplicas = options.replication() != ReplicationMode.GALERA;
+    commit =
+        hasReplicas ? options.product().either(Statements.COMMIT_IF_WRITABLE, "COMMIT") : "COMMIT";
     own = route(nodes, options);
     transfers =
         servers
@@ -180,7 +183,7 @@ final class MariaWriter implements AutoCloseable {
       statement.setEscapeProcessing(false);
       if (oneString || prepared(statement, steps)) {
         outcome.accept(Commits.Status.UNKNOWN);
-        statement.execute(oneString ? Statements.oneString(steps) : "COMMIT");
+        statement.execute(oneString ? Statements.oneString(steps) : commit);
         outcome.accept(Commits.Status.COMMITTED);
         return true;
       }

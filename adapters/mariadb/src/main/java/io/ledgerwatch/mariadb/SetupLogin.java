@@ -81,6 +81,11 @@ record SetupLogin(Database database) {
     new MariaSchema(database).alterTables(connection, "DROP USER IF EXISTS " + account(host));
   }
 
+  /** Drops the one that was made for this session's host, whether or not its database is there. */
+  void dropUnlisted(Connection connection) throws SQLException {
+    Sql.execute(connection, "DROP USER IF EXISTS " + account(host(connection)));
+  }
+
   /** Each database has its own, in the 32 characters that MySQL allows. */
   private String user() {
     return "ledgerwatch_%016x"

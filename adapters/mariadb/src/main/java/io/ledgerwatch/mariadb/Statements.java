@@ -38,6 +38,10 @@ record Statements(Database database, Style style) {
   /** From MariaDB 12, the setting is a word. */
   static final String WRITABLE = "concat(@@read_only) IN ('0', 'OFF')";
 
+  /** Only MariaDB can test and commit in one statement, so that no pause of ours comes between. */
+  static final String COMMIT_IF_WRITABLE =
+      "IF " + WRITABLE + " THEN COMMIT; ELSE SIGNAL SQLSTATE '45000'; END IF";
+
   /** Rows go in key order, so that transfers on one node never deadlock. */
   List<Step> of(Transactions batch, int transaction) {
     Stream<Step> writes =

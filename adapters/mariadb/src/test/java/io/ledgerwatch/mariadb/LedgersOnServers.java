@@ -270,6 +270,29 @@ abstract class LedgersOnServers extends ReplicatedServers {
   }
 
   @Test
+  void aSetupThatDropsTheRunsDatabaseLeavesNoLogin() throws IOException {
+    StoreSettings plan = withSetup("admin", "DROP /* old */ DATABASE our_run;");
+
+    assertThatThrownBy(() -> adapter.claim(plan, NEEDS)).hasMessageContaining("line 1");
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void aDumpThatMakesTheRunsDatabaseAfreshRunsAsItIs() throws IOException {
+    String head =
+        """
+        /*M!999999\\- enable the sandbox mode */
+        /*!40000 DROP DATABASE IF EXISTS our_run*/;
+        CREATE DATABASE /*!32312 IF NOT EXISTS*/ our_run;
+        """;
+
+    StoreSettings plan = withSetup("admin", head + ACCOUNTS);
+
+    assertThat(adapter.claim(plan, NEEDS)).isEmpty();
+    assertThat(ask("SHOW TABLES FROM our_run")).contains("account", "in_use");
+  }
+
+  @Test
   void aCheckMeansWhatItDoesToAnyOtherClient() throws IOException {
     String lastId =
         """

@@ -9,12 +9,15 @@ import java.util.regex.Pattern;
 
 /** Splits a script where the {@code mariadb} client would. */
 public final class MariaSplitter {
-  /** A comment that starts with an exclamation mark is code. */
+  /**
+   * A comment that starts with an exclamation mark is code, but for the first line of a MariaDB
+   * dump, which no server runs.
+   */
   private static final Pattern TOKEN =
       Pattern.compile(
           String.join(
               "|",
-              "(?<blank>\\s++|(?:#|--(?=\\s|\\z))[^\\n]*+|/\\*(?!M?!).*?\\*/)",
+              "(?<blank>\\s++|(?:#|--(?=\\s|\\z))[^\\n]*+|/\\*(?!M?!(?!999999)).*?\\*/)",
               "'(?:[^'\\\\]++|\\\\.)*+'?",
               "\"(?:[^\"\\\\]++|\\\\.)*+\"?",
               "`[^`]*+`?",
