@@ -95,6 +95,10 @@ public record WrongReads(@Nullable String copy, long reads, long millis, List<Ro
     }
   }
 
+  public static WrongReads one(@Nullable String copy, Row row) {
+    return new WrongReads(copy, 1, 0, List.of(row));
+  }
+
   /** What stays the same as these reads go on, and tells them from others. */
   public String subject() {
     Row first = rows.get(0);

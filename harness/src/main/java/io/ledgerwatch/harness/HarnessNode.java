@@ -3,6 +3,7 @@ package io.ledgerwatch.harness;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.copy.KeptReceipts;
 import io.ledgerwatch.harness.auditor.AuditorNode;
+import io.ledgerwatch.harness.auditor.ChangeFile;
 import io.ledgerwatch.harness.auditor.WorkerLink;
 import io.ledgerwatch.harness.deputy.Deputy;
 import io.ledgerwatch.harness.facts.FactFiles;
@@ -10,6 +11,8 @@ import io.ledgerwatch.harness.log.disk.FileDisk;
 import io.ledgerwatch.harness.log.node.LogNode;
 import io.ledgerwatch.harness.log.reader.LogKeeper;
 import io.ledgerwatch.harness.log.writer.QuorumLog;
+import io.ledgerwatch.harness.reads.SuspicionBook;
+import io.ledgerwatch.harness.reads.SuspicionFile;
 import io.ledgerwatch.harness.time.TenthsFile;
 import io.ledgerwatch.harness.worker.Fencer;
 import io.ledgerwatch.harness.worker.ReplyFile;
@@ -34,6 +37,7 @@ public final class HarnessNode implements AutoCloseable {
   private final Network network;
   private final Store store;
   private final Path dataDir;
+  private final SuspicionBook book;
   private final ExecutorService tallying =
       Executors.newFixedThreadPool(TALLYING_THREADS, Threads.daemons("tally"));
   private final List<ThreadLoop> loops = new ArrayList<>();
@@ -43,6 +47,9 @@ public final class HarnessNode implements AutoCloseable {
     this.network = network;
     this.store = store;
     this.dataDir = dataDir;
+    SuspicionFile file = new SuspicionFile(dataDir);
+    String life = Long.toHexString(new SecureRandom().nextLong());
+    book = new SuspicionBook(network.self() + " " + life, file.load(), file::save);
   }
 
   /** Starts the parts that the run gives to this node's name. */
@@ -74,10 +81,10 @@ public final class HarnessNode implements AutoCloseable {
         () -> {
           QuorumLog log = new QuorumLog(spec, network, loop);
           Workers workers =
-              new Workers(spec, network.self(), loop, store, log, new ReplyFile(dataDir));
+              new Workers(spec, network.self(), loop, store, log, new ReplyFile(dataDir), book);
           workers.keepTenths(tenths::append);
           workers.acknowledgements().serve(network);
-          new WorkerLink(spec, network, loop, workers);
+          new WorkerLink(spec, network, loop, workers, book);
         });
   }
 
@@ -107,6 +114,8 @@ public final class HarnessNode implements AutoCloseable {
             store,
             ledger,
             shelf,
+            book,
+            new ChangeFile(dataDir),
             searches,
             tallying,
             loop("pulse"),

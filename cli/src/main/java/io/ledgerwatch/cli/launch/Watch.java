@@ -21,6 +21,7 @@ import io.ledgerwatch.cli.store.BugPlanter;
 import io.ledgerwatch.cli.store.Lookups;
 import io.ledgerwatch.cli.store.RunStore;
 import io.ledgerwatch.cli.store.StoreCrashes;
+import io.ledgerwatch.harness.auditor.ChangeFile;
 import io.ledgerwatch.harness.auditor.Hearing;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.auditor.RunObserver.Known;
@@ -162,7 +163,8 @@ final class Watch {
                   .filter(node -> node.role().harness())
                   .map(Node::name)
                   .collect(Collectors.toSet()),
-              node -> Survivors.testimony(deployment.folder().data(node), plan.bank()));
+              node -> Survivors.testimony(deployment.folder().data(node), plan.bank()),
+              node -> new ChangeFile(deployment.folder().data(node)));
       while (!ended() && objections.isEmpty()) {
         step(injector, hearing).ifPresent(objections::add);
         interrupt.sleep(TICK);
@@ -341,6 +343,9 @@ final class Watch {
     Set<String> down = down(injector);
     reporter.nodesDown(down);
     known.ifPresent(now -> hearing.speakFor(down, now.saved().facts()));
+    if (!failed()) {
+      observer.learn(Survivors.suspicions(List.of(deployment.folder())));
+    }
     if (failed()) {
       writeEvidence();
       reporter.publish();

@@ -5,10 +5,13 @@ import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.harness.facts.FactFiles;
+import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.log.disk.FileDisk;
 import io.ledgerwatch.harness.log.disk.LogMarks;
+import io.ledgerwatch.harness.reads.SuspicionFile;
+import io.ledgerwatch.harness.reads.Suspicions;
 import io.ledgerwatch.harness.time.TenthsFile;
 import io.ledgerwatch.harness.worker.ReplyBook;
 import io.ledgerwatch.harness.worker.ReplyFile;
@@ -41,7 +44,19 @@ public final class Survivors {
     return folders.stream()
         .flatMap(Survivors::disks)
         .flatMap(dir -> files(dir).load().stream())
-        .reduce(Saved::merge);
+        .reduce(Saved::merge)
+        .map(all -> all.learn(suspicions(folders)));
+  }
+
+  /** The reads that the nodes of these folders have suspected, whether or not they told anyone. */
+  public static Facts suspicions(List<RunFolder> folders) {
+    return folders.stream()
+        .flatMap(Survivors::dataFolders)
+        .map(dir -> new SuspicionFile(dir).load())
+        .filter(saved -> !saved.equals(Suspicions.NONE))
+        .reduce(Suspicions::merge)
+        .map(Facts::of)
+        .orElse(Facts.NONE);
   }
 
   /** What every node's disk in these folders knows of the store's replies. */

@@ -26,7 +26,10 @@ import io.ledgerwatch.harness.lead.Heartbeats;
 import io.ledgerwatch.harness.lead.LastCall;
 import io.ledgerwatch.harness.lead.Leader;
 import io.ledgerwatch.harness.log.LedgerKeeper;
+import io.ledgerwatch.harness.reads.Inquiry;
 import io.ledgerwatch.harness.reads.Readers;
+import io.ledgerwatch.harness.reads.SuspicionBook;
+import io.ledgerwatch.harness.reads.Suspicions;
 import io.ledgerwatch.harness.time.RunTime;
 import io.ledgerwatch.harness.worker.Load;
 import io.ledgerwatch.wire.CallException;
@@ -77,6 +80,8 @@ public final class AuditorNode {
       Store store,
       LedgerKeeper ledger,
       FactKeeper.Shelf shelf,
+      SuspicionBook book,
+      UnjudgedChanges.Disk changes,
       Executor slowWork,
       Executor tallying,
       Loop pulse,
@@ -91,6 +96,7 @@ public final class AuditorNode {
   private final NotedTallies tallies;
   private final Loop loop;
   private final Clock wallClock;
+  private final Store plain;
   private final Leader.Tools tools;
   private final Roster roster;
   private final FactKeeper keeper;
@@ -119,7 +125,7 @@ public final class AuditorNode {
     wallClock = given.wallClock();
     roster = Roster.of(spec);
     int rank = roster.candidates().indexOf(network.self());
-    Store plain = given.store();
+    plain = given.store();
     Setting setting =
         new Setting(
             spec.bank(),
@@ -131,7 +137,9 @@ public final class AuditorNode {
             plain.copies().stream().filter(copy -> plain.kind(copy).downstream()).toList());
     keeper = new FactKeeper(loop, setting, given.shelf(), given.wallClock());
     tallies = new NotedTallies(network, loop, this::notesFor, keeper::learn);
-    reads = new ReadLink(loop, given.store(), keeper);
+    reads =
+        new ReadLink(
+            loop, given.store(), keeper, given.book(), new UnjudgedChanges(given.changes()));
     LongFunction<CompletableFuture<Void>> timer =
         millis -> Futures.after(loop, Duration.ofMillis(millis));
     Store store =
@@ -162,7 +170,7 @@ public final class AuditorNode {
     serve(WorkerLink.CHECK_IN, (from, body) -> checkIn(from, body.json(WorkerLink.CheckIn.class)));
     serve(RunObserver.STATE, (from, body) -> answer(body.json(RunObserver.Question.class)));
     serve(RelayLink.METHOD, (from, body) -> relay(from, body.json(RelayLink.Question.class)));
-    network.serve(LeaderUpdate.LAST_CALL, (from, body) -> lastWord(body.json(Facts.Digest.class)));
+    serve(LeaderUpdate.LAST_CALL, (from, body) -> lastWord(body.json(Facts.Digest.class)));
     Standby.serve(network);
     if (rank >= 0) {
       loop.every(TICK, this::tick);
@@ -188,6 +196,7 @@ public final class AuditorNode {
   private RunObserver.Answer answer(RunObserver.Question question) {
     keeper.learn(question.facts(), question.lastView());
     time.suggest(question.runMillis());
+    reads.changed(question.changes());
     Facts mine = keeper.facts();
     return new RunObserver.Answer(
         network.self(),
@@ -228,6 +237,11 @@ public final class AuditorNode {
     if (heard == null || heard.claim().term() != beat.claim().term()) {
       checkIns.dropOldStatuses();
     }
+    if (heard == null
+        || heard.claim().term() != beat.claim().term()
+        || heard.claim().rank() != beat.claim().rank()) {
+      reads.leaderChanged();
+    }
     time.hear(beat.facts().clock().time());
     if (beat.order().mode() == Load.Mode.RUN && beat.facts().clock().loadStartedAt() != null) {
       time.confirm();
@@ -242,11 +256,9 @@ public final class AuditorNode {
     return keeper.facts().notes(leaders.getOrDefault(leader, Facts.Digest.NONE));
   }
 
-  private CompletableFuture<Out> lastWord(Facts.Digest theirs) {
-    return reads
-        .settled()
-        .thenApplyAsync(
-            done -> new Out().json(reply(theirs, LeaderUpdate.Cargo.BRIEF, gather())), loop);
+  private LeaderUpdate.Reply lastWord(Facts.Digest theirs) {
+    reads.readBook();
+    return reply(theirs, LeaderUpdate.Cargo.BRIEF, gather());
   }
 
   private CheckIns.Batch gather() {
@@ -319,7 +331,7 @@ public final class AuditorNode {
         && keeper.facts().phase().compareTo(Phase.CLOSING) < 0;
   }
 
-  private Load.Order checkIn(String worker, WorkerLink.CheckIn checkIn) {
+  private WorkerLink.Answer checkIn(String worker, WorkerLink.CheckIn checkIn) {
     Load.Status status = checkIn.status();
     boolean closing = keeper.facts().phase() == Phase.CLOSING;
     if (closing ? checkIn.hearsOthers() : checkIn.hears()) {
@@ -327,7 +339,10 @@ public final class AuditorNode {
     } else if (closing) {
       keeper.learn(Witnesses.deaf(worker));
     }
-    status.wrongReads().forEach(reads::file);
+    Suspicions told = checkIn.suspicions();
+    if (told != null) {
+      reads.hear(told);
+    }
     if (!status.outlived().isEmpty() || !status.marks().isEmpty()) {
       keeper.learn(Witnesses.told(status.outlived(), status.marks()));
     }
@@ -335,9 +350,12 @@ public final class AuditorNode {
       throw CallException.refusal(0, "no leader that reaches the store");
     }
     // A leader that has just restarted may not have heard yet that the load is over.
-    return keeper.facts().phase().compareTo(Phase.CLOSING) < 0
-        ? heard.order().within(RunEpochs.of(tools.store(), keeper.facts())).at(time.now())
-        : new Load.Order(Load.Mode.STOP, 0);
+    Load.Order order =
+        keeper.facts().phase().compareTo(Phase.CLOSING) < 0
+            ? heard.order().within(RunEpochs.of(tools.store(), keeper.facts())).at(time.now())
+            : new Load.Order(Load.Mode.STOP, 0);
+    return new WorkerLink.Answer(
+        order, told == null ? null : reads.known().of(told.raised().keySet()), reads.moment());
   }
 
   private boolean hearsWorkingLeader() {
@@ -429,6 +447,7 @@ public final class AuditorNode {
             new HeardAuditors(scope, network, roster, pulse),
             auditors);
     term = begun;
+    Inquiry.start(scope, plain, keeper);
     begun.auditors.review(begun.heard.readers(), begun.heard.up());
     begun.leader.tick(0);
     scope.every(LeaderUpdate.PERIOD, () -> beat(begun));

@@ -25,17 +25,21 @@ public final class Hearing {
   private final RunObserver observer;
   private final Set<String> own;
   private final Function<String, List<Testimony>> disks;
+  private final Function<String, UnjudgedChanges.Disk> changes;
   private final Map<String, List<CompletableFuture<Void>>> begun = new HashMap<>();
   private boolean closing;
 
   /**
-   * {@code disks} reads the disk of one of the launcher's {@code own} nodes, on the courier's loop.
+   * {@code disks} and {@code changes} read the disk of one of the launcher's {@code own} nodes, on
+   * the courier's loop.
    */
   public Hearing(
       Courier courier,
       RunObserver observer,
       Set<String> own,
-      Function<String, List<Testimony>> disks) {
+      Function<String, List<Testimony>> disks,
+      Function<String, UnjudgedChanges.Disk> changes) {
+    this.changes = changes;
     this.courier = courier;
     this.observer = observer;
     this.own = own;
@@ -75,6 +79,7 @@ public final class Hearing {
 
   /** A worker may hear replies until its streams are closed, so only a later reading vouches. */
   private void testify(String node) {
+    observer.handIn(changes.apply(node).load());
     List<Testimony> first = disks.apply(node);
     Set<Long> streams = first.stream().map(Testimony::stream).collect(Collectors.toSet());
     observer.learn(Witnesses.told(List.of(), first.stream().flatMap(Testimony::mark).toList()));

@@ -36,9 +36,7 @@ record LeaderUpdate(
     long patienceNanos) {
   static final Method METHOD = new Method("audit.beat");
 
-  /**
-   * Takes the leader's digest, and gives a {@link Reply} once the node's readers are in no doubt.
-   */
+  /** Takes the leader's digest, and gives a {@link Reply} with all that the node suspects. */
   static final Method LAST_CALL = new Method("audit.last-call");
 
   static final Duration PERIOD = Duration.ofMillis(200);

@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.auditor;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
@@ -13,49 +14,60 @@ import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Owed;
 import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.harness.facts.Tails;
 import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.reads.BalanceChange;
 import io.ledgerwatch.harness.reads.Readers;
 import io.ledgerwatch.harness.reads.Reading;
+import io.ledgerwatch.harness.reads.Suspicion;
+import io.ledgerwatch.harness.reads.SuspicionBook;
+import io.ledgerwatch.harness.reads.Suspicions;
 import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Network;
 import java.time.Clock;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Ties an auditor's facts to its readers, and files the wrong reads that they and workers find. */
+/** Takes what readers and workers suspect into an auditor's facts, and files what is proven. */
 final class ReadLink implements Readers.Listener {
   private static final Duration PERIOD = Duration.ofMillis(50);
 
   /** Each change to the facts is saved, so under load the reading is added only so often. */
   private static final int PERIODS_UNDER_LOAD = 4;
 
-  private static final Duration LEARN_PERIOD = Duration.ofMillis(250);
+  /** A load this short would have to go on only because word of its reading is late. */
+  private static final long SHORT_LOAD_MILLIS = 3000;
 
-  private static final int MAX_CHANGES = 4096;
+  private static final Duration LEARN_PERIOD = Duration.ofMillis(250);
 
   private final Loop loop;
   private final Store store;
   private final OpenFeeds feeds;
   private final FactKeeper keeper;
-  private final List<BalanceChange> changes = new ArrayList<>();
-  private final Set<String> said = ConcurrentHashMap.newKeySet();
+  private final SuspicionBook book;
+  private final UnjudgedChanges changes;
+
+  /** By their subject, how many wrong reads this process has filed. */
+  private final Map<String, Long> filed = new HashMap<>();
+
   private long periods;
   private volatile Optional<Reading> due = Optional.empty();
+  private volatile boolean underLoad;
   private volatile @Nullable Readers readers;
 
   /** Takes the store as its adapter gives it. */
-  ReadLink(Loop loop, Store store, FactKeeper keeper) {
+  ReadLink(Loop loop, Store store, FactKeeper keeper, SuspicionBook book, UnjudgedChanges changes) {
+    this.changes = changes;
+    this.book = book;
     this.loop = loop;
     this.store = store;
     this.keeper = keeper;
     feeds = new OpenFeeds(store, loop::nanoTime);
+    loop.every(PERIOD, this::readBook);
   }
 
   /** Through this, the readers learn which feeds they can share. */
@@ -67,19 +79,56 @@ final class ReadLink implements Readers.Listener {
   void start(RunSpec spec, Network network, Loop own, Clock wallClock) {
     keeper.learn(Facts.of(Owed.duty(Duty.READS, store.copies())));
     keeper.learn(Facts.of(Reading.NONE));
-    loop.every(
-        PERIOD, () -> due = Optional.of(keeper.facts().part(Reading.NONE)).filter(any -> isDue()));
+    keeper.learn(Facts.of(Reading.owedFor(spec.duration())));
+    loop.every(PERIOD, this::tellReaders);
     loop.every(LEARN_PERIOD, this::learn);
     own.execute(
         () ->
             readers =
-                new Readers(spec, network, own, store, feeds::has, wallClock, () -> due, this));
+                new Readers(
+                    spec,
+                    network,
+                    own,
+                    store,
+                    feeds::has,
+                    wallClock,
+                    () -> due,
+                    () -> underLoad,
+                    book,
+                    this));
   }
 
-  /** Completes when what the readers make of their reads so far has been handed to the loop. */
-  CompletableFuture<?> settled() {
-    Readers started = readers;
-    return started == null ? CompletableFuture.completedFuture(null) : started.settled();
+  /** Brings this node's own book and its facts up to date with each other. */
+  void readBook() {
+    hear(book.all());
+    book.hear(known(), moment());
+    if (keeper.facts().filings().isEmpty()) {
+      known().open().forEach(this::file);
+    }
+  }
+
+  /** Takes a node's suspicions. Once the run has failed only the proven ones matter. */
+  void hear(Suspicions told) {
+    told.open().forEach(this::file);
+    if (keeper.facts().filings().isEmpty() && !told.equals(known().of(told.raised().keySet()))) {
+      keeper.learn(Facts.of(told));
+    }
+  }
+
+  Suspicions known() {
+    return keeper.facts().part(Suspicions.NONE);
+  }
+
+  SuspicionBook.Moment moment() {
+    Progress progress = keeper.facts().progress();
+    return new SuspicionBook.Moment(
+        progress == null ? 0 : progress.position(), keeper.facts().part(Tails.NONE).tokens());
+  }
+
+  private void tellReaders() {
+    Facts facts = keeper.facts();
+    due = Optional.of(facts.part(Reading.NONE)).filter(any -> isDue());
+    underLoad = facts.phase() == Phase.LOAD && !facts.clock().paused();
   }
 
   private boolean isDue() {
@@ -88,34 +137,13 @@ final class ReadLink implements Readers.Listener {
 
   private void learn() {
     Readers started = readers;
-    boolean inTurn = ++periods % PERIODS_UNDER_LOAD == 0 || keeper.facts().phase() == Phase.CLOSING;
+    boolean inTurn =
+        ++periods % PERIODS_UNDER_LOAD == 0
+            || keeper.facts().phase() == Phase.CLOSING
+            || keeper.facts().clock().loadMillis() < SHORT_LOAD_MILLIS;
     if (started != null && isDue() && inTurn) {
       keeper.learn(Facts.of(started.reading()));
     }
-  }
-
-  @Override
-  public void wrong(WrongReads found) {
-    loop.execute(() -> file(found));
-  }
-
-  @Override
-  public void sliced(String copy) {
-    say(
-        "At times the load on %s was too heavy to read back every balance. Every receipt was, and the accounts in slices, so a single balance that was wrong only briefly may have been missed.",
-        copy);
-  }
-
-  @Override
-  public void passedOver(String copy) {
-    say(
-        "Some commits on %s were not read back, as it or its reader fell behind, so one that was hidden only briefly may have been missed.",
-        copy);
-  }
-
-  @Override
-  public void leftOpen(String copy) {
-    say("A read of %s looked wrong, and by the close the copy had not shown whether it was.", copy);
   }
 
   @Override
@@ -123,53 +151,49 @@ final class ReadLink implements Readers.Listener {
     loop.execute(() -> keeper.learn(Witnesses.told(List.of(transfer), List.of())));
   }
 
-  private void say(String text, String copy) {
-    String sentence = text.replace("%s", copy);
-    if (said.add(sentence)) {
-      loop.execute(() -> keeper.skipped(sentence));
-    }
-  }
-
   @Override
   public void changed(List<BalanceChange> seen) {
-    loop.execute(() -> changes.addAll(changes.size() < MAX_CHANGES ? seen : List.of()));
+    changes.add(seen);
   }
 
-  /** What the readers have seen since this was last asked. */
+  /** The changes that the leader is to be sent now. */
   List<BalanceChange> takeChanges() {
-    List<BalanceChange> taken = List.copyOf(changes);
-    changes.clear();
-    return taken;
+    return changes.take(keeper.facts().verifiedWindow());
+  }
+
+  void leaderChanged() {
+    changes.sendAgain();
   }
 
   /** Reads that go on are filed again, at the place where they were first filed. */
-  void file(WrongReads found) {
-    Exhibit.Reads earlier =
+  private void file(Suspicion one) {
+    if (!(one.stage() instanceof Suspicion.Proven proven)
+        || proven.reads().reads() <= filed.getOrDefault(proven.reads().subject(), 0L)) {
+      return;
+    }
+    WrongReads found = proven.reads();
+    filed.put(found.subject(), found.reads());
+    Exhibit.Reads exhibit =
         keeper.facts().filings().stream()
             .filter(filing -> filing.exhibit().subject().equals(found.subject()))
             .map(filing -> (Exhibit.Reads) filing.exhibit())
+            .map(old -> new Exhibit.Reads(found, old.after(), old.through(), old.missed()))
             .findFirst()
-            .orElse(null);
-    if (earlier == null || earlier.reads().reads() < found.reads()) {
-      Exhibit exhibit =
-          earlier == null
-              ? placed(found)
-              : new Exhibit.Reads(found, earlier.after(), earlier.through(), earlier.missed());
-      keeper.file(List.of(exhibit), Check.PROBE, keeper.now(), List.of());
-    }
+            .orElseGet(() -> placed(found, one.after()));
+    keeper.file(List.of(exhibit), Check.PROBE, keeper.now(), List.of());
   }
 
-  private Exhibit.Reads placed(WrongReads found) {
+  /** A read with no position on the members gets its upper bound later, from the leader. */
+  private Exhibit.Reads placed(WrongReads found, long after) {
     long position = found.rows().get(0).position();
-    if (position > 0
-        && found.copy() != null
-        && store.promises().contains(Promise.SAME_POSITIONS)
-        && !store.kind(found.copy()).downstream()) {
-      return new Exhibit.Reads(found, position - 1, position);
-    }
-    Facts facts = keeper.facts();
-    Progress progress = facts.progress();
-    long verified = progress == null ? 0 : progress.position();
-    return new Exhibit.Reads(found, verified, Math.max(verified + 1, facts.heartbeat().floor()));
+    return position > 0 && found.copy() != null && hasMembersPositions(found.copy())
+        ? new Exhibit.Reads(found, position - 1, position)
+        : new Exhibit.Reads(found, after, Finding.UNBOUNDED);
+  }
+
+  private boolean hasMembersPositions(String copy) {
+    return !store.kind(copy).downstream()
+        && (store.promises().contains(Promise.SAME_POSITIONS)
+            || copy.equals(store.copies().get(0)));
   }
 }

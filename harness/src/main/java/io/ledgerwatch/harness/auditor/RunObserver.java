@@ -8,15 +8,19 @@ import io.ledgerwatch.harness.facts.LeaderView;
 import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.Testimony;
+import io.ledgerwatch.harness.reads.BalanceChange;
 import io.ledgerwatch.harness.time.RunTime;
+import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -55,9 +59,14 @@ public final class RunObserver {
    *
    * @param lastView null until the run has ended
    * @param runMillis its {@link RunTime}, which goes on while every node is dead
+   * @param changes from the disks of nodes that are down
    */
   record Question(
-      Facts facts, Facts.Digest digest, @Nullable LeaderView lastView, long runMillis) {}
+      Facts facts,
+      Facts.Digest digest,
+      @Nullable LeaderView lastView,
+      long runMillis,
+      List<BalanceChange> changes) {}
 
   /** What an auditor knows, less the large fields that the observer has. */
   record Answer(String auditor, Saved saved, Facts.Digest digest, boolean reachesStore) {}
@@ -78,6 +87,7 @@ public final class RunObserver {
   private volatile int pollsWithNoLeader;
   private volatile Duration timeout = TIMEOUT;
   private volatile @Nullable Saved known;
+  private final Set<BalanceChange> changes = new LinkedHashSet<>();
   private long firstLoadMillis = Long.MAX_VALUE;
 
   /**
@@ -125,6 +135,20 @@ public final class RunObserver {
   public synchronized void learn(Facts more) {
     Saved before = known;
     known = before == null ? null : before.learn(more);
+  }
+
+  /** Has the next polls pass these on to the audit, until an auditor has taken them. */
+  synchronized void handIn(List<BalanceChange> more) {
+    changes.addAll(more);
+  }
+
+  private synchronized List<BalanceChange> changesToHandIn() {
+    return changes.stream().limit(UnjudgedChanges.MAX_IN_A_MESSAGE).toList();
+  }
+
+  private synchronized Answer answered(Question question, In reply) {
+    question.changes.forEach(changes::remove);
+    return reply.json(Answer.class);
   }
 
   /** Adds what some disks have against the close, if there has been one. */
@@ -189,9 +213,10 @@ public final class RunObserver {
             (first ? facts : facts.brief()).beyond(theirs),
             facts.digest(),
             before == null || facts.ending() == null ? null : before.view(),
-            time.best());
+            time.best(),
+            changesToHandIn());
     return network
         .call(auditor, STATE, new Out().json(question), timeout)
-        .handle((reply, failure) -> Optional.ofNullable(reply).map(in -> in.json(Answer.class)));
+        .handle((reply, failure) -> Optional.ofNullable(reply).map(in -> answered(question, in)));
   }
 }

@@ -1,7 +1,6 @@
 package io.ledgerwatch.harness.check;
 
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Tally;
@@ -18,8 +17,8 @@ import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.SlotTotals;
 import io.ledgerwatch.harness.reads.BalanceChange;
-import io.ledgerwatch.harness.reads.ReadDoubt;
 import io.ledgerwatch.harness.reads.Reading;
+import io.ledgerwatch.harness.reads.Suspicions;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -178,21 +177,15 @@ public final class Audit {
     return add(new Window(heartbeat, now, sent, needsSnapshot || due), needsSnapshot);
   }
 
-  /** Takes what readers have seen, to be held against the history once that is verified. */
+  /** Takes what readers have seen, to be held against the history. */
   public void judge(List<BalanceChange> changes) {
     reads.add(changes);
-    if (keeper.facts().clean()
-        && changes.stream().anyMatch(change -> change.until().ordinal() <= progress.window())) {
-      judgeReads();
-    }
+    judgeReads();
   }
 
-  public void doubt(List<ReadDoubt> ofAWorker) {
-    ofAWorker.forEach(doubts::hear);
-  }
-
-  public boolean hasOpenDoubts() {
-    return !doubts.isIdle();
+  /** Whether a reader saw a balance before this window that no history has shown yet. */
+  public boolean hasUnjudgedReads(long window) {
+    return reads.waitsBefore(window);
   }
 
   /** Whether the balances are right and the slots are not, and the search for why goes on. */
@@ -226,6 +219,8 @@ public final class Audit {
     balances.advance(checks::balances);
     // What a search may need stays pinned, and nothing past a violation is called verified.
     if (keeper.facts().suspicion() == null && keeper.facts().filings().isEmpty()) {
+      // A suspicion must be in the facts before the progress that a new leader starts from.
+      judgeReads();
       verify();
       doubts.advance(copy -> cleared(copy).ordinal());
     } else if (isQuiet()) {
@@ -378,8 +373,11 @@ public final class Audit {
   }
 
   private void judgeReads() {
-    ReadAudit.Judged judged = reads.judge(progress.window(), progress.position());
-    keeper.file(judged.exhibits(), Check.PROBE, keeper.now(), List.of());
+    if (!keeper.facts().clean()) {
+      return;
+    }
+    ReadAudit.Judged judged = reads.judge(progress.window());
+    judged.suspicions().forEach(one -> keeper.learn(Facts.of(Suspicions.NONE.with(one))));
     if (judged.changes() > 0) {
       keeper.learn(Facts.of(keeper.facts().part(Reading.NONE).judging(judged.changes())));
     }

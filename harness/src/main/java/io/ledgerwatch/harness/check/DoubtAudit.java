@@ -3,16 +3,17 @@ package io.ledgerwatch.harness.check;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.capture.Piece;
-import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.reads.ReadDoubt;
+import io.ledgerwatch.harness.reads.Suspicion;
+import io.ledgerwatch.harness.reads.Suspicions;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,14 +22,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
- * Judges the reads that workers doubt. A lacking receipt was misread if the copy has passed its
- * checks there. So was a lacking leg, if the account's history never goes back to that balance.
+ * Judges the suspicions that the store has left to the audit. A leg was misread if the account's
+ * history never goes back to the balance that was read. Any other row was if the copy has passed
+ * its checks there. A suspicion that cannot be judged stays open.
  */
 final class DoubtAudit {
   /** History stays for so many verified windows, for doubts that are still on their way. */
@@ -45,30 +48,39 @@ final class DoubtAudit {
 
   private static final int MAX_ASKING = 4;
 
+  private static final long AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** How often history is asked for in vain, before a usual read is taken to have none. */
+  private static final int TRIES_FOR_A_USUAL_READ = 4;
+
   private enum State {
     NEW,
     ASKING,
-    WRONG,
-    DONE
+    WRONG
   }
 
   private static final class Case {
+    final Suspicion suspicion;
+    final ReadDoubt doubt;
     final long heardAt;
-    ReadDoubt doubt;
     State state;
+    long askAt;
+    int tries;
 
-    Case(ReadDoubt doubt, long heardAt) {
+    Case(Suspicion suspicion, ReadDoubt doubt, long heardAt) {
+      this.suspicion = suspicion;
       this.doubt = doubt;
       this.heardAt = heardAt;
+      askAt = heardAt;
       state = isOfALeg() ? State.NEW : State.WRONG;
     }
 
     boolean isOfALeg() {
-      return row().how() == WrongReads.How.RECEIPT;
+      return doubt.read().how() == WrongReads.How.RECEIPT;
     }
 
-    WrongReads.Row row() {
-      return doubt.reads().rows().get(0);
+    boolean isOfASlot() {
+      return doubt.read().how() == WrongReads.How.ORDER_AND_AUDIT;
     }
 
     String copy() {
@@ -85,7 +97,7 @@ final class DoubtAudit {
   private final Windows windows;
   private final FactKeeper keeper;
   private final NavigableMap<Long, Window> kept = new TreeMap<>();
-  private final Map<String, Case> cases = new LinkedHashMap<>();
+  private final Map<Suspicion, Case> cases = new LinkedHashMap<>();
 
   DoubtAudit(Loop loop, Auditors auditors, Windows windows, FactKeeper keeper) {
     this.loop = loop;
@@ -100,7 +112,6 @@ final class DoubtAudit {
     while (kept.headMap(windows.verified().ordinal()).size() > KEPT_WINDOWS) {
       kept.pollFirstEntry();
     }
-    cases.values().removeIf(one -> one.state != State.WRONG && isGone(one.doubt));
   }
 
   /** The position above which a copy's history is still needed. */
@@ -112,93 +123,122 @@ final class DoubtAudit {
         .own(copy);
   }
 
-  void hear(ReadDoubt doubt) {
-    String name = doubt.reads().subject() + doubt.until();
-    cases.computeIfAbsent(name, none -> new Case(doubt, loop.nanoTime())).doubt = doubt;
-  }
-
-  boolean isIdle() {
-    return cases.values().stream().allMatch(one -> one.state == State.DONE);
-  }
-
   /** {@code checked} gives the window through which a copy's history has passed every check. */
   void advance(ToLongFunction<String> checked) {
+    List<Suspicion> open = known().open();
+    cases.keySet().retainAll(Set.copyOf(open));
+    for (Suspicion one : open) {
+      if (one.stage() instanceof ReadDoubt doubt) {
+        cases.computeIfAbsent(one, first -> new Case(one, doubt, loop.nanoTime()));
+      }
+    }
     long asking = cases.values().stream().filter(one -> one.state == State.ASKING).count();
     for (Case one : List.copyOf(cases.values())) {
-      if (one.state == State.NEW
+      if (isOnADroppedBranch(one)) {
+        clear(one);
+      } else if (one.state == State.NEW
           && asking < MAX_ASKING
+          && loop.nanoTime() - one.askAt >= 0
           && one.through() <= checked.applyAsLong(one.copy())) {
         asking++;
-        ask(one);
+        ask(one, checked.applyAsLong(one.copy()));
       } else if (one.state == State.WRONG && isDue(one, checked)) {
-        one.state = State.DONE;
-        long after = one.doubt.since().floor();
-        long through = Math.max(after + 1, windows.latestPosition());
-        Exhibit exhibit = new Exhibit.Reads(one.doubt.reads(), after, through);
-        keeper.file(List.of(exhibit), Check.PROBE, keeper.now(), List.of());
+        Suspicion proven = one.suspicion.at(new Suspicion.Proven(one.doubt.reads()));
+        keeper.learn(Facts.of(known().with(proven.since(one.doubt.since().floor()))));
       }
     }
   }
 
   private boolean isDue(Case one, ToLongFunction<String> checked) {
     return one.through() <= windows.verified().ordinal()
-        || (loop.nanoTime() - one.heardAt > PATIENCE_NANOS
+        || ((one.isOfALeg() || one.isOfASlot())
+            && loop.nanoTime() - one.heardAt > PATIENCE_NANOS
             && auditors.layout().kind(one.copy()).history() == CopyKind.History.OWN
             && one.through() <= checked.applyAsLong(one.copy()));
   }
 
-  private boolean isGone(ReadDoubt doubt) {
-    return start(doubt) < kept.firstKey();
+  /** Commits that a failover dropped may explain any read, unless it lacked an acknowledged one. */
+  private boolean isOnADroppedBranch(Case one) {
+    Window end = kept.get(one.doubt.until().ordinal());
+    return !one.isOfASlot() && end != null && !end.heartbeat.equals(one.doubt.until());
   }
 
-  /** A failover may have taken back the heartbeat that was shown, but not the one before it. */
-  private static long start(ReadDoubt doubt) {
-    return doubt.since().ordinal() - 1;
-  }
-
-  private void ask(Case one) {
-    List<Piece> pieces = history(one);
-    KeyRange account = KeyRange.single(one.row().key());
-    one.state = pieces.isEmpty() ? State.DONE : State.ASKING;
-    if (!pieces.isEmpty()) {
-      ReadDoubt.Slot receipt = Objects.requireNonNull(one.doubt.receipt());
-      KeyRange slot = KeyRange.single(receipt.key());
-      loop.when(
-          Futures.all(List.of(auditors.captured(pieces, account), auditors.captured(pieces, slot))),
-          (histories, failure) -> {
-            boolean wrong =
-                failure == null
-                    && neverGoesBack(
-                        histories.get(0).changesIn(account),
-                        committedAt(histories.get(1).changesIn(slot), receipt),
-                        one.row());
-            one.state = wrong ? State.WRONG : State.DONE;
-          });
-    }
+  private void ask(Case one, long checked) {
+    List<Piece> pieces = history(one, checked);
+    KeyRange account = KeyRange.single(one.doubt.read().key());
+    KeyRange slot = KeyRange.single(Objects.requireNonNull(one.doubt.receipt()).key());
+    long end = ownPositionAfter(one);
+    one.state = State.ASKING;
+    loop.when(
+        Futures.all(List.of(auditors.captured(pieces, account), auditors.captured(pieces, slot))),
+        (histories, failure) -> {
+          one.state = State.NEW;
+          one.askAt = loop.nanoTime() + AGAIN_NANOS;
+          if (failure == null) {
+            judge(one, histories.get(0).changesIn(account), histories.get(1).changesIn(slot), end);
+          } else if (one.doubt.usual() && ++one.tries >= TRIES_FOR_A_USUAL_READ) {
+            clear(one);
+          }
+        });
   }
 
   /**
-   * The pieces between a doubt's heartbeats. There are none if any is missing, if they have only
-   * net changes, or if the copy showed a heartbeat of a branch that a failover dropped.
+   * The copy's history from before the doubt's transfer through a window, or as much of its end as
+   * is known in one piece. A failover may have taken back the heartbeat that was shown before the
+   * transfer, but not the one before that.
    */
-  private List<Piece> history(Case one) {
-    Window end = kept.get(one.doubt.until().ordinal());
-    if (!auditors.layout().listsCommits(one.copy())
-        || isGone(one.doubt)
-        || end == null
-        || !end.heartbeat.equals(one.doubt.until())) {
-      return List.of();
-    }
+  private List<Piece> history(Case one, long through) {
     List<Piece> pieces = new ArrayList<>();
-    for (Window window : kept.subMap(start(one.doubt), false, end.ordinal(), true).values()) {
-      TalliedRead read = window.histories.getOrDefault(one.copy(), TalliedRead.GAP);
-      if (read.isGap()) {
-        return List.of();
+    long after = Math.min(one.doubt.since().ordinal() - 1, through);
+    for (Window window : kept.subMap(after, false, through, true).values()) {
+      TalliedRead read = window.histories.get(one.copy());
+      if (read != null && read.isGap()) {
+        pieces.clear();
+      } else if (read != null) {
+        pieces.addAll(read.pieces());
       }
-      pieces.addAll(read.pieces());
     }
     pieces.sort(Comparator.comparingLong(Piece::after));
     return pieces;
+  }
+
+  /** A position of the copy that comes after the reads. */
+  private long ownPositionAfter(Case one) {
+    return kept.tailMap(one.through()).values().stream()
+        .map(window -> window.positions.get(one.copy()))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private void judge(Case one, Changes account, Changes slot, long end) {
+    WrongReads.Row read = one.doubt.read();
+    long commit = committedAt(slot, Objects.requireNonNull(one.doubt.receipt()));
+    if (!auditors.layout().listsCommits(one.copy())) {
+      // Net changes do not show a balance that came and went.
+      clear(one);
+    } else if (commit > 0 && neverGoesBack(account, commit, end, read)) {
+      one.state = State.WRONG;
+    } else if (commit > 0 || one.doubt.usual() || holds(account, read)) {
+      clear(one);
+    }
+  }
+
+  /** Whether a history that begins after the transfer has the balance that was read. */
+  private static boolean holds(Changes history, WrongReads.Row read) {
+    return IntStream.range(0, history.size())
+        .anyMatch(
+            i ->
+                Objects.equals(Text.of(history.before(), i), read.got())
+                    || Objects.equals(Text.of(history.after(), i), read.got()));
+  }
+
+  private void clear(Case one) {
+    keeper.learn(Facts.of(known().clearing(one.suspicion)));
+  }
+
+  private Suspicions known() {
+    return keeper.facts().part(Suspicions.NONE);
   }
 
   /** Where a slot's history first has a receipt; 0 if it does not. */
@@ -212,10 +252,11 @@ final class DoubtAudit {
   }
 
   /**
-   * Whether the history has the leg in the commit of its receipt, and no later change leaves the
-   * balance that was read. Another transfer may have made the same change.
+   * Whether the history has the leg in the commit of its receipt, and no later change up to the end
+   * leaves the balance that was read. Another transfer may have made the same change.
    */
-  private static boolean neverGoesBack(Changes history, long commit, WrongReads.Row read) {
+  private static boolean neverGoesBack(
+      Changes history, long commit, long end, WrongReads.Row read) {
     int leg =
         IntStream.range(0, history.size())
             .filter(i -> history.versions().get(i) == commit)
@@ -225,6 +266,7 @@ final class DoubtAudit {
             .orElse(-1);
     return leg >= 0
         && IntStream.range(leg, history.size())
+            .filter(i -> history.versions().get(i) <= end)
             .noneMatch(i -> Objects.equals(Text.of(history.after(), i), read.got()));
   }
 }

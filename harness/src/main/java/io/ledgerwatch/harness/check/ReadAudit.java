@@ -1,28 +1,38 @@
 package io.ledgerwatch.harness.check;
 
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.capture.Watched;
-import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.harness.reads.BalanceChange;
+import io.ledgerwatch.harness.reads.Question;
+import io.ledgerwatch.harness.reads.ReadDoubt;
+import io.ledgerwatch.harness.reads.Suspicion;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the reads of copies that cannot read the past against their history, once that has been
- * verified. The stored rows are then known to be right, so a change that history lacks was misread.
+ * Holds the reads of copies that cannot read the past against their history, as soon as that has
+ * been read. A balance that history lacks becomes a suspicion, which {@link DoubtAudit} proves once
+ * the stored rows are known to be right.
  */
 final class ReadAudit {
-  private static final int MAX_WAITING = 100_000;
+  private static final int MAX_WAITING = 200_000;
   private static final int MAX_ROWS = 4;
 
   /** Verified windows stay this long, for changes that are still on their way from a reader. */
@@ -36,7 +46,26 @@ final class ReadAudit {
    *
    * @param states what the watched accounts held before and after each change; null for a gap
    */
-  private record Listed(Heartbeat end, @Nullable Set<Long> states) {}
+  private record Listed(Heartbeat end, @Nullable Set<Long> states) {
+    boolean has(long state) {
+      return states != null && states.contains(state);
+    }
+  }
+
+  /** What history says of the two balances of a change. */
+  private enum Match {
+    NOT_YET,
+    LISTED,
+    UNLISTED,
+    NO_HISTORY
+  }
+
+  /**
+   * Unlisted changes that stand or fall together.
+   *
+   * @param provable whether every window is known from which they could have shown a commit
+   */
+  private record Alike(String copy, @Nullable CopyState before, boolean provable) {}
 
   private final long start;
   private final Predicate<String> inOrder;
@@ -45,7 +74,16 @@ final class ReadAudit {
   /** For each heartbeat, the window that was verified when it was acknowledged. */
   private final NavigableMap<Long, Long> verifiedAt = new TreeMap<>();
 
-  private final List<BalanceChange> waiting = new ArrayList<>();
+  private final Set<BalanceChange> waiting = new LinkedHashSet<>();
+
+  /** Readers send each change more than once. */
+  private final Set<BalanceChange> heard = new HashSet<>();
+
+  /** By window, the changes that were judged. They count once no other leader will judge them. */
+  private final NavigableMap<Long, Integer> uncounted = new TreeMap<>();
+
+  private boolean hasNews;
+  private long lastVerified;
 
   /** The histories that it is given begin after this window. */
   private long knownAfter;
@@ -65,57 +103,100 @@ final class ReadAudit {
     histories
         .computeIfAbsent(copy, none -> new TreeMap<>())
         .put(end.ordinal(), new Listed(end, states));
+    hasNews = true;
   }
 
   void add(List<BalanceChange> changes) {
-    if (waiting.size() < MAX_WAITING) {
-      waiting.addAll(changes);
+    for (BalanceChange change : changes) {
+      if (waiting.size() < MAX_WAITING && heard.add(change)) {
+        hasNews |= waiting.add(change);
+      }
     }
   }
 
-  /** How many changes could be judged, and an exhibit for each copy at fault. */
-  record Judged(int changes, List<Exhibit.Reads> exhibits) {}
+  /** Whether a change that was read before a window's heartbeat still waits for its history. */
+  boolean waitsBefore(long window) {
+    return waiting.stream().anyMatch(change -> change.since().ordinal() < window);
+  }
 
-  /** Judges the changes up to a verified window. */
-  Judged judge(long verified, long position) {
-    List<BalanceChange> judged =
-        waiting.stream()
-            .filter(change -> change.until().ordinal() <= verified && !between(change).isEmpty())
-            .toList();
-    Map<String, List<BalanceChange>> wrong =
-        judged.stream().filter(this::isWrong).collect(Collectors.groupingBy(BalanceChange::copy));
-    waiting.removeIf(change -> change.until().ordinal() <= verified);
-    knownAfter = Math.max(start, verified - KEPT_WINDOWS);
+  /** How many changes were judged in the newly verified windows, and the new suspicions. */
+  record Judged(int changes, List<Suspicion> suspicions) {}
+
+  /** Judges the changes whose history has been read. */
+  Judged judge(long verified) {
+    List<Suspicion> suspicions = hasNews ? judgeWaiting() : List.of();
+    hasNews = false;
+    Map<Long, Integer> counted = uncounted.headMap(verified, true);
+    int changes = counted.values().stream().mapToInt(Integer::intValue).sum();
+    counted.clear();
+    if (verified > lastVerified) {
+      lastVerified = verified;
+      forgetBefore(verified - KEPT_WINDOWS);
+    }
+    return new Judged(changes, suspicions);
+  }
+
+  /** Keeps what is needed to judge the reads that were made from this window on. */
+  private void forgetBefore(long window) {
+    Map.Entry<Long, Long> marked = verifiedAt.floorEntry(window);
+    knownAfter = marked == null ? knownAfter : marked.getValue();
     histories.values().forEach(history -> history.headMap(knownAfter, true).clear());
     verifiedAt.headMap(knownAfter, true).clear();
-    return new Judged(
-        judged.size(), wrong.values().stream().map(changes -> exhibit(changes, position)).toList());
+    heard.removeIf(change -> change.through() <= knownAfter);
   }
 
-  private boolean isWrong(BalanceChange change) {
-    List<Set<Long>> windows = between(change);
-    return LongStream.of(change.from(), change.to())
-        .map(balance -> Watched.state(change.account(), balance))
-        .anyMatch(state -> windows.stream().noneMatch(states -> states.contains(state)));
-  }
-
-  /** The states of each window that a change can lie in; none if any of them is not known. */
-  private List<Set<Long>> between(BalanceChange change) {
-    NavigableMap<Long, Listed> history = histories.getOrDefault(change.copy(), new TreeMap<>());
-    Listed end = history.get(change.until().ordinal());
-    long after = earliestUnseen(change);
-    // A heartbeat that is not in the history was shown on a branch that a failover dropped.
-    if (end == null || !end.end().equals(change.until()) || after < knownAfter) {
-      return List.of();
-    }
-    List<Set<Long>> windows = new ArrayList<>();
-    for (Listed listed : history.subMap(after, false, change.until().ordinal(), true).values()) {
-      if (listed.states() == null) {
-        return List.of();
+  private List<Suspicion> judgeWaiting() {
+    Map<Alike, List<BalanceChange>> unlisted = new LinkedHashMap<>();
+    for (Iterator<BalanceChange> all = waiting.iterator(); all.hasNext(); ) {
+      BalanceChange change = all.next();
+      Match match = match(change);
+      if (match != Match.NOT_YET) {
+        all.remove();
       }
-      windows.add(listed.states());
+      if (match == Match.LISTED || match == Match.UNLISTED) {
+        uncounted.merge(change.through(), 1, Integer::sum);
+      }
+      if (match == Match.UNLISTED) {
+        Alike alike =
+            new Alike(change.copy(), change.before(), earliestUnseen(change) >= knownAfter);
+        unlisted.computeIfAbsent(alike, first -> new ArrayList<>()).add(change);
+      }
     }
-    return windows;
+    return unlisted.entrySet().stream()
+        .map(one -> suspicion(one.getKey(), one.getValue()))
+        .toList();
+  }
+
+  private Match match(BalanceChange change) {
+    NavigableMap<Long, Listed> history =
+        histories.getOrDefault(change.copy(), Collections.emptyNavigableMap());
+    if (change.through() <= knownAfter) {
+      return Match.NO_HISTORY;
+    }
+    if (history.higherKey(change.since().ordinal()) == null) {
+      return Match.NOT_YET;
+    }
+    Long end = history.ceilingKey(change.through());
+    Collection<Listed> windows =
+        history
+            .subMap(earliestUnseen(change), false, end == null ? Long.MAX_VALUE : end, true)
+            .values();
+    if (LongStream.of(change.from(), change.to())
+        .map(balance -> Watched.state(change.account(), balance))
+        .allMatch(state -> windows.stream().anyMatch(window -> window.has(state)))) {
+      return Match.LISTED;
+    }
+    if (end == null) {
+      return Match.NOT_YET;
+    }
+    Listed shown = history.get(change.until().ordinal());
+    // A heartbeat that is not in the history was shown on a branch that a failover dropped.
+    boolean dropped = shown == null ? change.before() == null : !shown.end().equals(change.until());
+    return dropped
+            || change.since().ordinal() < knownAfter
+            || windows.stream().anyMatch(window -> window.states() == null)
+        ? Match.NO_HISTORY
+        : Match.UNLISTED;
   }
 
   /**
@@ -125,14 +206,14 @@ final class ReadAudit {
   private long earliestUnseen(BalanceChange change) {
     Map.Entry<Long, Long> marked = verifiedAt.floorEntry(change.since().ordinal());
     if (marked == null) {
-      return -1;
+      return change.since().ordinal() > start ? start : -1;
     }
     return inOrder.test(change.copy())
         ? Math.max(marked.getValue(), change.since().ordinal() - SLACK_WINDOWS)
         : marked.getValue();
   }
 
-  private static Exhibit.Reads exhibit(List<BalanceChange> changes, long position) {
+  private static Suspicion suspicion(Alike alike, List<BalanceChange> changes) {
     BalanceChange first = changes.get(0);
     List<WrongReads.Row> rows =
         changes.stream()
@@ -147,9 +228,19 @@ final class ReadAudit {
                         Long.toString(change.from())))
             .toList();
     long answers = changes.stream().mapToLong(BalanceChange::atMillis).distinct().count();
+    BalanceChange last = Collections.max(changes, Comparator.comparingLong(BalanceChange::through));
     long millis = Math.max(0, changes.get(changes.size() - 1).atMillis() - first.atMillis());
-    long after = first.since().floor();
-    return new Exhibit.Reads(
-        new WrongReads(first.copy(), answers, millis, rows), after, Math.max(after + 1, position));
+    WrongReads reads = new WrongReads(alike.copy, answers, millis, rows);
+    ReadDoubt doubt = new ReadDoubt(reads, first.since(), last.until(), null, false);
+    Question question =
+        alike.provable
+            ? new Question.NextHeartbeat(doubt, last.through())
+            : new Question.Unanswerable(doubt.read());
+    Suspicion.Stage stage =
+        alike.before != null
+            ? new Question.UnlessCrashed(alike.before, question)
+            : alike.provable ? doubt : question;
+    String origin = "%s at %d ms".formatted(reads.subject(), first.atMillis());
+    return new Suspicion(origin, 1, alike.copy, first.since().floor(), stage);
   }
 }

@@ -11,6 +11,7 @@ import io.ledgerwatch.audit.evidence.EvidenceJson;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.join.SlotSum;
 import io.ledgerwatch.harness.reads.AreaReading;
+import io.ledgerwatch.harness.reads.Reading;
 import io.ledgerwatch.wire.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,6 +37,8 @@ public final class FactFiles implements FactKeeper.Shelf {
   public static final Migration MIGRATION =
       EvidenceJson.MIGRATION
           .add(AreaReading.class, "lateSteps", 0L)
+          .add(AreaReading.class, "loadedMillis", 0L)
+          .add(AreaReading.Stretch.class, "gap", 0L)
           .add(Chain.Term.class, "holder", null)
           .add(Chain.Term.class, "position", null)
           .add(CopyCoverage.class, "refusals", Map.of())
@@ -47,6 +50,7 @@ public final class FactFiles implements FactKeeper.Shelf {
           .add(OwnSums.class, "troubles", Map.of())
           .add(SnapshotOnly.class, "followers", List.of())
           .add(Progress.class, "slots", SlotTotals.UNKNOWN)
+          .add(Reading.class, "owedMillis", 0L)
           .add(RunClock.class, "deadMillis", 0L)
           .add(RunClock.class, "outages", List.of())
           .add(RunClock.class, "recent", null)

@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.harness.auditor.FollowerMarks;
 import io.ledgerwatch.harness.reads.Reading;
+import io.ledgerwatch.harness.reads.Suspicions;
 import java.util.List;
 
 /**
@@ -18,6 +19,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = Owed.class, name = "owed"),
   @JsonSubTypes.Type(value = Markers.class, name = "markers"),
   @JsonSubTypes.Type(value = Reading.class, name = "reading"),
+  @JsonSubTypes.Type(value = Suspicions.class, name = "suspicions"),
   @JsonSubTypes.Type(value = Proof.class, name = "proof"),
   @JsonSubTypes.Type(value = Tails.class, name = "tails"),
   @JsonSubTypes.Type(value = HeldChecks.class, name = "checks"),

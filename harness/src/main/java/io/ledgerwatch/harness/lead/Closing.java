@@ -4,7 +4,6 @@ import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Ending;
-import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.AuditStatus;
@@ -110,18 +109,10 @@ final class Closing {
     if (faults.awaited()) {
       forgetLastHeartbeat();
     }
-    Optional<Ending> ending =
-        (audit.hasOpenDoubts() && keeper.facts().clean()
-                ? Optional.<Ending>empty()
-                : prover.attempt(audit.progress()))
-            .or(() -> giveUp(audit, searches, forked));
-    if (ending.isPresent()) {
-      witnesses.notHeard().forEach(keeper::skipped);
-    }
-    if (ending.filter(one -> one.verdict() == Verdict.PASS).isPresent()) {
-      auditors.notHeard().ifPresent(keeper::skipped);
-    }
-    return ending;
+    return (audit.hasUnjudgedReads(prover.last()) && keeper.facts().clean()
+            ? Optional.<Ending>empty()
+            : prover.attempt(audit.progress()))
+        .or(() -> giveUp(audit, searches, forked));
   }
 
   private Optional<Ending> giveUp(Audit audit, Searches searches, boolean forked) {

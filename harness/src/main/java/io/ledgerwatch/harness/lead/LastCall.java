@@ -6,23 +6,21 @@ import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Asks every auditor for its last word, once a proof lacks nothing else. Auditors read and take
- * workers' findings by themselves, so any of them may know what the leader does not.
+ * workers' findings by themselves, so any of them may know what the leader does not. One that does
+ * not answer bars nothing: what it suspects is on its disk, which its launcher reads.
  */
 public final class LastCall {
   private static final long AGAIN_NANOS = Duration.ofMillis(500).toNanos();
-  private static final int MAX_NAMED = 8;
 
   /** One call to all. It lasts until each has answered or is down, or the time is up. */
   private final class Round {
@@ -87,18 +85,5 @@ public final class LastCall {
   /** A number that changes when a call begins. */
   long headway() {
     return round == null ? 0 : round.window;
-  }
-
-  /** A sentence on those that have not answered. */
-  Optional<String> notHeard() {
-    if (round == null || round.silent.isEmpty()) {
-      return Optional.empty();
-    }
-
-    String named = round.silent.stream().limit(MAX_NAMED).collect(Collectors.joining(", "));
-    int more = round.silent.size() - MAX_NAMED;
-    return Optional.of(
-        "%s did not answer the leader's last call. A wrong read that no other node had heard of counts only if a launcher or `collect` finds it on the disk."
-            .formatted(more > 0 ? named + " and " + more + " more" : named));
   }
 }

@@ -156,9 +156,7 @@ public final class Leader {
    */
   public void hear(Map<String, Load.Status> statuses, long savedOnTwo) {
     statuses.forEach(workers::hear);
-    if (work != null) {
-      statuses.values().stream().map(Load.Status::readDoubts).forEach(work.audit::doubt);
-    }
+
     savedTwice = savedOnTwo;
   }
 
@@ -196,6 +194,7 @@ public final class Leader {
         || !facts.clean()
         || facts.clock().loadMillis() >= timer.dueMillis()) {
       timer.judge(true, current.audit.progress().position());
+      timer.requireReading();
       close(current, millis, stalled);
     } else if (facts.phase() == Phase.LOAD) {
       load(current.audit, millis);

@@ -9,10 +9,13 @@ import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Outages;
 import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Stoppages;
+import io.ledgerwatch.harness.reads.Reading;
 import io.ledgerwatch.harness.time.Effort;
 import io.ledgerwatch.harness.time.PauseFinder;
 import io.ledgerwatch.harness.time.RunTime;
 import io.ledgerwatch.harness.time.Unsettled;
+import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Moves a leader's clock on by the workers' word, and holds its pauses against the plan. */
@@ -57,7 +60,19 @@ final class LoadTimer {
 
   /** The time under load after which the run closes, as far as is known now. */
   long dueMillis() {
-    return faults.needLoad() ? Long.MAX_VALUE : spec.duration().toMillis();
+    Duration more = unread().isPresent() ? spec.maxPause() : Duration.ZERO;
+    return faults.needLoad() ? Long.MAX_VALUE : spec.duration().plus(more).toMillis();
+  }
+
+  /** Rules out a pass if the load is about to end, and reads that need it are still owed. */
+  void requireReading() {
+    if (keeper.facts().phase() == Phase.LOAD && keeper.facts().clean()) {
+      unread().ifPresent(keeper::ruleOutPass);
+    }
+  }
+
+  private Optional<Reason> unread() {
+    return keeper.facts().part(Reading.NONE).shortfall();
   }
 
   void start() {

@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.lead;
 import io.ledgerwatch.audit.Pace;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.AuditStatus;
@@ -42,6 +43,7 @@ final class Pacing {
   private final Pin pin;
   private final HeardWorkers workers;
   private final Throttle throttle;
+  private final ReaderWatch readers;
   private final long ledSince;
   private long spacedMillis;
   private long uncontradictedAt;
@@ -55,6 +57,7 @@ final class Pacing {
     this.pin = pin;
     this.workers = workers;
     throttle = new Throttle(spec, before);
+    readers = new ReaderWatch(Roster.of(spec).isLarge());
     ledSince = loop.nanoTime();
     seenAt = ledSince;
     uncontradictedAt = ledSince;
@@ -78,6 +81,7 @@ final class Pacing {
   void seeReaders(Facts facts, long committed) {
     double kept = (1 + spec.minLoad()) / 2 * spec.rate() * facts.clock().loadMillis() / 1000;
     throttle.seeReaders(loop.nanoTime(), facts.part(Reading.NONE).lateSteps(), committed >= kept);
+    readers.see(loop.nanoTime(), facts.part(Reading.NONE));
   }
 
   Pace pace() {
@@ -133,7 +137,7 @@ final class Pacing {
           "Beside a follower with borrowed history, no receipt is overwritten until it is verified. The slots are full"
               + heldBy(audit));
     }
-    return null;
+    return readers.hindrance().orElse(null);
   }
 
   /** Half a heap of each log group. Heaps are made larger for the plan's delay. */

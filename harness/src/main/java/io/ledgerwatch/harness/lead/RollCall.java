@@ -6,7 +6,6 @@ import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -72,23 +71,6 @@ final class RollCall {
     return isQuiet()
         && (MissingReplies.atRisk(log.status(), keeper.facts()).isEmpty()
             || (silent.isEmpty() && !keeper.facts().clean()));
-  }
-
-  /** Sentences on what could not be heard. */
-  List<String> notHeard() {
-    List<String> sentences = new ArrayList<>();
-    if (closedAt != null && !silent.isEmpty()) {
-      sentences.add(
-          "At the close, nothing was heard from %s, or from a launcher that has the disk."
-              .formatted(String.join(", ", silent)));
-    }
-    long unheard = log.status().unheard().stream().filter(one -> !one.unheard().isEmpty()).count();
-    if (unheard > 0) {
-      sentences.add(
-          "In %d of the streams, the worker never handed in its last replies. Those transfers were settled from the store; a reply that only they had heard could not be compared."
-              .formatted(unheard));
-    }
-    return sentences;
   }
 
   private boolean isQuiet() {

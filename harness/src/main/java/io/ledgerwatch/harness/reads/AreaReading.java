@@ -13,11 +13,12 @@ import java.util.stream.Stream;
  * counts on from the most that it knows, so after a merge each count is a lower bound.
  *
  * @param stretches the times of the sweeps, in order, with all but the longest gaps closed
- * @param closedMillis the longest gap that has been closed
+ * @param closedMillis the longest closed gap in a run folder whose stretches do not have their own
  * @param askedAt the last time at which a reader was asking
  * @param notJudged answers that looked wrong, where the copy then gave no way to tell
  * @param changes balances that changed between two reads, which only the audit can judge
  * @param lateSteps steps in which its reader was behind the load
+ * @param loadedMillis for how long sweeps have followed each other under load
  */
 @JsonInclude(JsonInclude.Include.NON_DEFAULT)
 public record AreaReading(
@@ -29,11 +30,27 @@ public record AreaReading(
     long checked,
     long notJudged,
     long changes,
-    long lateSteps) {
+    long lateSteps,
+    long loadedMillis) {
   private static final int MAX_STRETCHES = 6;
+  private static final Comparator<Stretch> OUTERMOST_FIRST =
+      Comparator.comparingLong(Stretch::from)
+          .thenComparingLong(one -> -one.to)
+          .thenComparingLong(Stretch::gap);
 
-  /** From one sweep to another, in milliseconds of the readers' wall clocks. */
-  public record Stretch(long from, long to) {}
+  /**
+   * From one sweep to another, in milliseconds of the readers' wall clocks.
+   *
+   * @param gap no two sweeps in it are further apart than this
+   */
+  public record Stretch(long from, long to, long gap) {
+    /** With one that starts no earlier. One that lies within this has no gap that this lacks. */
+    Stretch and(Stretch later) {
+      return later.to <= to
+          ? this
+          : new Stretch(from, later.to, Math.max(later.from - to, Math.max(gap, later.gap)));
+    }
+  }
 
   /** A node of a fleet knows few areas, and sends only the copy's name for the others. */
   public AreaReading {
@@ -41,7 +58,7 @@ public record AreaReading(
   }
 
   static AreaReading none(String copy) {
-    return new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0);
+    return new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0, 0);
   }
 
   AreaReading merge(AreaReading other) {
@@ -50,7 +67,7 @@ public record AreaReading(
     }
     List<Stretch> union = new ArrayList<>();
     Stream.concat(stretches.stream(), other.stretches.stream())
-        .sorted(Comparator.comparingLong(Stretch::from))
+        .sorted(OUTERMOST_FIRST)
         .forEachOrdered(
             next -> {
               union.add(next);
@@ -58,26 +75,27 @@ public record AreaReading(
                 close(union, union.size() - 1);
               }
             });
-    long closed = Math.max(closedMillis, other.closedMillis);
+
     while (union.size() > MAX_STRETCHES) {
       int shortest =
           IntStream.range(1, union.size())
               .boxed()
               .min(Comparator.comparingLong(i -> gapBefore(union, i)))
               .orElseThrow();
-      closed = Math.max(closed, gapBefore(union, shortest));
+
       close(union, shortest);
     }
     return new AreaReading(
         copy,
         List.copyOf(union),
-        closed,
+        Math.max(closedMillis, other.closedMillis),
         Math.max(askedAt, other.askedAt),
         Math.max(sweeps, other.sweeps),
         Math.max(checked, other.checked),
         Math.max(notJudged, other.notJudged),
         Math.max(changes, other.changes),
-        Math.max(lateSteps, other.lateSteps));
+        Math.max(lateSteps, other.lateSteps),
+        Math.max(loadedMillis, other.loadedMillis));
   }
 
   /** The longest time with no sweep, from when reading was due until the last question. */
@@ -85,7 +103,7 @@ public record AreaReading(
     long longest = closedMillis;
     long last = dueAt;
     for (Stretch stretch : stretches) {
-      longest = Math.max(longest, stretch.from - last);
+      longest = Math.max(longest, Math.max(stretch.gap, stretch.from - last));
       last = stretch.to;
     }
     return Math.max(longest, askedAt - last);
@@ -97,7 +115,6 @@ public record AreaReading(
 
   private static void close(List<Stretch> stretches, int i) {
     Stretch later = stretches.remove(i);
-    Stretch earlier = stretches.get(i - 1);
-    stretches.set(i - 1, new Stretch(earlier.from, Math.max(earlier.to, later.to)));
+    stretches.set(i - 1, stretches.get(i - 1).and(later));
   }
 }

@@ -9,6 +9,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.Heartbeat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +69,10 @@ record CopyCalls(Store store, String copy, List<KeyRange> partitions) {
             snapshot -> snapshot.read(keys).whenComplete((rows, failure) -> snapshot.close()))
         .thenApply(
             rows -> require(rows.size() == keys.length, new Rows(0, rows.keys(), rows.values())));
+  }
+
+  CompletableFuture<Heartbeat> heartbeat() {
+    return readNow(new long[] {Heartbeat.KEY}).thenApply(rows -> Heartbeat.read(rows.values(), 0));
   }
 
   /** Pages of changes, which end once there are {@code most}. */

@@ -9,8 +9,6 @@ import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.judge.Text;
-import io.ledgerwatch.harness.reads.Suspects.Contradicted;
-import io.ledgerwatch.harness.reads.Suspects.Open;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +17,8 @@ import java.util.function.IntFunction;
 
 /**
  * Holds a store that promises fresh reads to its word: a read that is sent after an acknowledgement
- * must show that transfer. A transfer that never shows was lost, which is for the audit to report.
+ * must show that transfer. One that never shows bars a pass, and the audit reports it if it was
+ * lost.
  */
 final class FreshReads {
   private static final int TRANSFERS = 4;
@@ -123,15 +122,6 @@ final class FreshReads {
         new Row(How.ACKNOWLEDGEMENT, write.key(), WorkerReads.position(read, row), got, null);
     suspects
         .apply(WorkerReads.source(read, row))
-        .suspect(
-            stale,
-            () ->
-                store
-                    .readLatest(new long[] {write.slot(), write.key()})
-                    .thenApply(
-                        now ->
-                            hasReached(write, now, 0) && !read.values().same(row, now.values(), 1)
-                                ? Contradicted.by(stale, now.values(), 1)
-                                : Open.STILL_WRONG));
+        .suspect(new Question.NotFresh(stale, new ReadDoubt.Slot(write.slot(), write.reached())));
   }
 }

@@ -37,7 +37,7 @@ final class HistoryReader implements Reader {
   private final Loop loop;
   private final Slices slices;
   private final Sweeps sweeps;
-  private final Readers.Listener listener;
+
   private final Lists lists;
   private final ShownReceipts receipts;
   private final List<PartitionReader> partitions = new ArrayList<>();
@@ -63,7 +63,7 @@ final class HistoryReader implements Reader {
     this.loop = loop;
     this.sweeps = sweeps;
     this.position = position;
-    this.listener = listener;
+
     slices = new Slices(spec.bank().keys(), loop::nanoTime);
     lists = new Lists(loop, suspects, slices::mostChanges);
     receipts = new ShownReceipts(listener::takenBack);
@@ -107,9 +107,7 @@ final class HistoryReader implements Reader {
 
   private void stepTo(long newest) {
     boolean late = loop.nanoTime() - steppedAt > MAX_LAG_NANOS;
-    if (late && position > 0 && newest > position) {
-      listener.passedOver(area.copy());
-    }
+
     if (position == 0 || newest < position || late) {
       skipTo(newest);
     }
@@ -163,9 +161,6 @@ final class HistoryReader implements Reader {
     if (slices.isBehind()) {
       sweeps.late();
     }
-    if (count > 1) {
-      listener.sliced(area.copy());
-    }
   }
 
   private void take(List<List<Changes>> listed, int count, int most, long after, long through) {
@@ -184,9 +179,9 @@ final class HistoryReader implements Reader {
       // A list that was cut does not say what any row holds at its end.
       if (CopyCalls.count(listed.get(i)) >= most) {
         partition.forget();
-        listener.passedOver(area.copy());
+        sweeps.late();
       } else if (!partition.listed(listed.get(i), after, through, whole)) {
-        listener.passedOver(area.copy());
+        sweeps.late();
       }
       if (partition.isEmpty()) {
         sweeps.read(i, 0);

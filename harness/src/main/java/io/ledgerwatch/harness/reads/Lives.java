@@ -51,7 +51,7 @@ final class Lives<T> {
   private final Loop loop;
   private final BiConsumer<T, Since> judge;
   private final List<Answer<T>> waiting = new ArrayList<>();
-  private String life = "";
+  private CopyState known = CopyState.UNKNOWN;
 
   /** Whether the last answer that was passed on is known to be of that life. */
   private boolean joined;
@@ -66,6 +66,18 @@ final class Lives<T> {
     this.loop = loop;
     this.judge = judge;
     lifeAskedAt = loop.nanoTime() - PERIOD_NANOS;
+  }
+
+  /**
+   * Whether a copy in this state shows no less than it did, for as long as its life is the same.
+   */
+  static boolean goesForward(CopyState state) {
+    return !state.life().isEmpty() && !state.mayGoBack();
+  }
+
+  /** The copy's state, if all answers are known to be of that life since the last break. */
+  CopyState state() {
+    return joined ? known : CopyState.UNKNOWN;
   }
 
   /** Makes a read, unless the last one or a question about the copy's life is under way. */
@@ -113,7 +125,7 @@ final class Lives<T> {
   }
 
   private void passOn(CopyState state) {
-    boolean lived = state.life().equals(life);
+    boolean lived = state.life().equals(known.life());
     for (Answer<T> answer : waiting) {
       Since since = state.mayGoBack() ? Since.SAME_LIFE : Since.FORWARD;
       if (state.life().isEmpty()) {
@@ -123,6 +135,6 @@ final class Lives<T> {
       joined = lived;
     }
     waiting.clear();
-    life = state.life();
+    known = state;
   }
 }

@@ -8,7 +8,6 @@ import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Receipt;
-import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.reads.StaleLegs.Leg;
 import io.ledgerwatch.wire.Loop;
@@ -20,7 +19,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Gives a worker node's commits to the {@link OrderedReads} of each copy that needs them. */
@@ -53,7 +51,7 @@ final class OrderChecks implements OrderedReads.Listener {
 
   private final Loop loop;
   private final Intents intents;
-  private final Consumer<WrongReads> sink;
+
   private final Runnable notJudged;
   private final long rings;
   private final List<OrderedReads> copies = new ArrayList<>();
@@ -64,9 +62,9 @@ final class OrderChecks implements OrderedReads.Listener {
   private long unread;
   private long replyNanos;
 
-  OrderChecks(RunSpec spec, Loop loop, Store store, Consumer<WrongReads> sink, Runnable notJudged) {
+  OrderChecks(RunSpec spec, Loop loop, Store store, SuspicionBook book, Runnable notJudged) {
     this.loop = loop;
-    this.sink = sink;
+
     this.notJudged = notJudged;
     intents = new Intents(spec.bank());
     int nodes = spec.workerNodes().size();
@@ -74,7 +72,7 @@ final class OrderChecks implements OrderedReads.Listener {
     for (String name : store.copies()) {
       CopyCalls copy = new CopyCalls(store, name);
       if (store.kind(name).atomic() && !copy.hasOwnPast()) {
-        copies.add(new OrderedReads(copy, loop, this));
+        copies.add(new OrderedReads(copy, loop, book, this));
       }
     }
     if (!copies.isEmpty()) {
@@ -125,10 +123,6 @@ final class OrderChecks implements OrderedReads.Listener {
     return copies.stream().anyMatch(OrderedReads::isBusy);
   }
 
-  List<ReadDoubt> doubts() {
-    return copies.stream().flatMap(OrderedReads::doubts).toList();
-  }
-
   @Override
   public void shown(Heartbeat heartbeat) {
     if (shown.isEmpty() || heartbeat.ordinal() > shown.element().heartbeat.ordinal()) {
@@ -137,11 +131,6 @@ final class OrderChecks implements OrderedReads.Listener {
     if (shown.size() > MAX_SHOWN) {
       shown.removeLast();
     }
-  }
-
-  @Override
-  public void wrong(WrongReads found) {
-    sink.accept(found);
   }
 
   @Override

@@ -1,18 +1,15 @@
 package io.ledgerwatch.harness.reads;
 
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Receipt;
-import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.reads.StaleLegs.Leg;
-import io.ledgerwatch.harness.reads.Suspects.Answer;
-import io.ledgerwatch.harness.reads.Suspects.Contradicted;
-import io.ledgerwatch.harness.reads.Suspects.Open;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,8 +56,6 @@ final class OrderedReads {
   interface Listener {
     void shown(Heartbeat heartbeat);
 
-    void wrong(WrongReads found);
-
     void notJudged();
   }
 
@@ -72,6 +67,9 @@ final class OrderedReads {
     /** The number of breaks before the read that showed it; -1 if none has. */
     long shownAfter = -1;
 
+    /** The copy's state before the last read that showed it, if any has. */
+    CopyState shownIn = CopyState.UNKNOWN;
+
     Watched(Batch batch) {
       this.batch = batch;
       keptUntil = batch.acknowledgedAt + AWAITED_NANOS;
@@ -81,8 +79,13 @@ final class OrderedReads {
   /** One slot that is read, perhaps with an account of its transfer. */
   private record Asked(Watched watched, long slot, long reached, @Nullable Leg leg) {}
 
-  /** The rows are the slots, their accounts, the stale accounts and the heartbeat. */
-  private record Read(List<Asked> asked, List<StaleLegs.Stale> stale, Rows rows, long at) {}
+  /**
+   * The rows are the slots, their accounts, the stale accounts and the heartbeat.
+   *
+   * @param waiting what is left to do once it is known whether the copy has lived on
+   */
+  private record Read(
+      List<Asked> asked, List<StaleLegs.Stale> stale, Rows rows, long at, List<Runnable> waiting) {}
 
   private final CopyCalls copy;
   private final Loop loop;
@@ -95,29 +98,22 @@ final class OrderedReads {
   private long answeredAt;
   private long lackedAt;
 
-  /** The heartbeats around the receipt that was last lacked. */
+  /** The heartbeat before the receipt that was last lacked. */
   private Heartbeat lackedSince = Heartbeat.NONE;
 
-  private Heartbeat lackedUntil = Heartbeat.NONE;
-  private @Nullable ReadDoubt overwritten;
-
-  OrderedReads(CopyCalls copy, Loop loop, Listener listener) {
+  OrderedReads(CopyCalls copy, Loop loop, SuspicionBook book, Listener listener) {
     this.copy = copy;
     this.loop = loop;
     this.listener = listener;
-    suspects = new Suspects(copy.copy(), loop, this::contradicted, listener::notJudged);
+    suspects = new Suspects(copy.copy(), copy, 1, loop, book, listener::notJudged);
     answeredAt = loop.nanoTime();
     lackedAt = answeredAt - HEALING_NANOS;
-    legs = new StaleLegs(copy, loop, listener::wrong);
+    legs = new StaleLegs(copy, loop, book);
     lives = new Lives<>(copy, loop, this::take);
   }
 
   void add(Batch batch) {
     watched.add(new Watched(batch));
-  }
-
-  Stream<ReadDoubt> doubts() {
-    return Stream.concat(Stream.ofNullable(overwritten), legs.doubts().stream());
   }
 
   /** Whether the copy answers, and has yet to show the last batch or to settle a suspect. */
@@ -139,7 +135,9 @@ final class OrderedReads {
         () -> {
           List<Asked> asked = toAsk();
           return copy.readNow(keys(asked, stale))
-              .thenApplyAsync(rows -> seen(new Read(asked, stale, rows, loop.nanoTime())), loop);
+              .thenApplyAsync(
+                  rows -> seen(new Read(asked, stale, rows, loop.nanoTime(), new ArrayList<>())),
+                  loop);
         });
   }
 
@@ -168,7 +166,7 @@ final class OrderedReads {
     return keys.toArray();
   }
 
-  /** What to ask next cannot wait for the judging. */
+  /** What to ask next cannot wait for the judging, and nor can saving what looks wrong. */
   private Read seen(Read read) {
     answeredAt = read.at;
     listener.shown(heartbeat(read.rows));
@@ -179,9 +177,14 @@ final class OrderedReads {
       if (i + 1 == read.asked.size() || !read.asked.get(i + 1).watched.equals(one)) {
         one.keptUntil = whole && one.shownAfter < 0 ? read.at + KEPT_NANOS : one.keptUntil;
         one.seenWhole = whole;
+        one.shownIn = whole ? lives.state() : one.shownIn;
         whole = true;
       }
     }
+    if (!read.asked.isEmpty()) {
+      judgeSlots(read);
+    }
+    findStaleLeg(read);
     return read;
   }
 
@@ -192,14 +195,19 @@ final class OrderedReads {
     if (copy.readsThePast() ? since != Lives.Since.FORWARD : !since.keepsCommits()) {
       legs.broken();
     }
-    if (!read.asked.isEmpty()) {
-      judgeSlots(read.asked, read.rows, read.at);
-    }
-    judgeLegs(read);
+    read.waiting.forEach(Runnable::run);
+    legs.read(
+        read.stale,
+        read.rows,
+        read.rows.size() - 1 - read.stale.size(),
+        heartbeat(read.rows),
+        read.at);
   }
 
   /** Batches are in the order of their acknowledgements. */
-  private void judgeSlots(List<Asked> asked, Rows rows, long at) {
+  private void judgeSlots(Read read) {
+    List<Asked> asked = read.asked;
+    Rows rows = read.rows;
     int lacking = -1;
     long lastSent = asked.get(0).watched.batch.sentAt();
     for (int i = asked.size() - 1; i >= 0; i--) {
@@ -211,59 +219,62 @@ final class OrderedReads {
       }
     }
     Watched first = lacking < 0 ? null : asked.get(lacking).watched;
-    if (first != null
-        && (first.shownAfter == breaks || lastSent - first.batch.acknowledgedAt() > 0)) {
-      Asked slot = asked.get(lacking);
-      String got = Text.of(rows.values(), lacking);
-      Row read = new Row(How.ORDER, slot.slot, rows.version(), got, null);
-      lackedAt = first.batch.since.equals(lackedSince) ? lackedAt : at;
-      lackedSince = first.batch.since;
-      lackedUntil = heartbeat(rows).lacks(lackedSince) ? lackedSince : heartbeat(rows);
-      suspects.suspect(
-          read,
-          () -> copy.readNow(new long[] {slot.slot}).thenApply(now -> answer(read, slot, now)),
-          at);
+    if (first != null) {
+      suspect(read, lacking, lastSent - first.batch.acknowledgedAt() > 0);
     }
-    for (int i = 0; i < asked.size() && !asked.get(i).watched.equals(first); i++) {
-      asked.get(i).watched.shownAfter = breaks;
+    read.waiting.add(
+        () ->
+            asked.stream()
+                .map(Asked::watched)
+                .takeWhile(one -> !one.equals(first))
+                .forEach(one -> one.shownAfter = breaks));
+  }
+
+  /** A slot may lack a commit only if the copy shows no later one, and has not shown this one. */
+  private void suspect(Read read, int lacking, boolean showsALaterOne) {
+    Asked slot = read.asked.get(lacking);
+    Heartbeat since = slot.watched.batch.since;
+    Heartbeat shown = heartbeat(read.rows);
+    Row row =
+        new Row(
+            How.ORDER, slot.slot, read.rows.version(), Text.of(read.rows.values(), lacking), null);
+    Question question =
+        new Question.OutOfOrder(row, slot.reached, since, shown.lacks(since) ? since : shown);
+    Runnable suspect =
+        () -> {
+          lackedAt = since.equals(lackedSince) ? lackedAt : read.at;
+          lackedSince = since;
+          suspects.suspect(question, read.at);
+        };
+    if (showsALaterOne) {
+      suspect.run();
+      return;
     }
+    read.waiting.add(
+        () -> {
+          if (slot.watched.shownAfter == breaks) {
+            suspect.run();
+          }
+        });
+    read.waiting.add(suspects.hold(slot.watched.shownIn, question));
   }
 
   /** One stale account of a read is enough to follow. */
-  private void judgeLegs(Read read) {
+  private void findStaleLeg(Read read) {
     Rows rows = read.rows;
     int row = read.asked.size();
-    boolean found = false;
     for (int i = 0; i < read.asked.size(); i++) {
       Asked one = read.asked.get(i);
       if (one.leg != null
           && Decimal.read(rows.values(), row++) == one.leg.before()
-          && reached(rows, i) >= one.reached
-          && !found) {
-        found = true;
-        legs.add(one.leg, one.watched.batch.since, heartbeat(rows), rows.version(), read.at);
+          && reached(rows, i) >= one.reached) {
+        StaleLegs.Stale stale =
+            new StaleLegs.Stale(
+                one.leg, one.watched.batch.since, heartbeat(rows), rows.version(), read.at);
+        legs.save(stale, lives.state());
+        read.waiting.add(() -> legs.follow(stale));
+        return;
       }
-    }
-    legs.read(read.stale, rows, row, heartbeat(rows), read.at);
-  }
-
-  /** A commit that the copy has skipped never shows, though a later one may use its slot. */
-  private static Answer answer(Row read, Asked slot, Rows now) {
-    if (reached(now, 0) < slot.reached) {
-      return Open.STILL_WRONG;
-    }
-    How how = reached(now, 0) == slot.reached ? How.ORDER : How.ORDER_AND_AUDIT;
-    return new Contradicted(
-        new Row(how, read.key(), read.position(), read.got(), Text.of(now.values(), 0)));
-  }
-
-  private void contradicted(WrongReads found) {
-    if (found.rows().stream().anyMatch(row -> row.how() == How.ORDER)) {
-      listener.wrong(found);
-    } else if (overwritten == null) {
-      overwritten = new ReadDoubt(found, lackedSince, lackedUntil, null);
-    } else if (overwritten.reads().subject().equals(found.subject())) {
-      overwritten = new ReadDoubt(found, overwritten.since(), overwritten.until(), null);
     }
   }
 

@@ -80,7 +80,7 @@ final class PartitionReader {
         old.remove();
       }
     }
-    RowSample written = RowSample.after(pages, through);
+    RowSample written = RowSample.after(pages, after, through);
     recent = written.first(FEW_ROWS, through);
     return read(written, MAX_IN_FLIGHT);
   }
@@ -107,7 +107,7 @@ final class PartitionReader {
     if (recent != null) {
       read(recent, MAX_REPEATS);
     } else if (someAccounts.length > 0) {
-      read(new RowSample(position, someAccounts, null), MAX_REPEATS);
+      read(new RowSample(position, position, someAccounts, null), MAX_REPEATS);
     } else {
       readAt = loop.nanoTime();
     }
@@ -147,7 +147,7 @@ final class PartitionReader {
     for (int i = rows.size() - 1; i >= 0; i--) {
       if (!sample.isRight(rows.values(), i)) {
         Row read = sample.wrong(rows.values(), i);
-        suspects.suspect(read, new HistoryQuestion(copy, read));
+        suspects.suspect(new HistoryQuestion(read, sample.listedAfter(), read.position()));
         return;
       }
     }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.reads;
 
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Bank;
@@ -9,18 +10,18 @@ import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.capture.Watched;
 import io.ledgerwatch.audit.judge.Text;
-import io.ledgerwatch.harness.reads.Suspects.Contradicted;
-import io.ledgerwatch.harness.reads.Suspects.Open;
 import io.ledgerwatch.wire.Loop;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Reads a copy whose answers cannot be held against a history of its own. Every account must have a
@@ -43,7 +44,7 @@ final class PlainReader implements Reader {
   private final Loop loop;
   private final Suspects suspects;
   private final Sweeps sweeps;
-  private final Consumer<List<BalanceChange>> sink;
+
   private final BalanceChanges changes;
   private final boolean audited;
 
@@ -63,7 +64,8 @@ final class PlainReader implements Reader {
   /** The latest heartbeat that the copy has shown in this life. */
   private Heartbeat newest = Heartbeat.NONE;
 
-  private record Read(Rows rows, long at) {}
+  /** {@code held} clear what was saved of it until the copy's life was known. */
+  private record Read(Rows rows, long at, List<BalanceChange> changes, List<Runnable> held) {}
 
   PlainReader(
       Bank bank,
@@ -73,10 +75,9 @@ final class PlainReader implements Reader {
       Suspects suspects,
       Sweeps sweeps,
       Consumer<List<BalanceChange>> sink) {
-    this.sink = sink;
 
     audited = Readers.watched(bank, copy.store(), area.copy()).keys().findAny().isPresent();
-    changes = new BalanceChanges(area.copy(), sweeps::changed);
+    changes = new BalanceChanges(area.copy(), sweeps::changed, sink);
     this.area = area;
     this.copy = copy;
     this.loop = loop;
@@ -103,12 +104,13 @@ final class PlainReader implements Reader {
     lives.read(() -> copy.readNow(few).thenApplyAsync(this::count, loop));
     if (!pairing && opened && copy.readsThePast()) {
       pairing = true;
+      CopyState before = lives.state();
       loop.when(
           copy.readNow(hot),
           (first, failure) -> {
             pairing = failure == null;
             if (pairing) {
-              loop.schedule(SECOND_READ, () -> readAgain(first));
+              loop.schedule(SECOND_READ, () -> readAgain(first, before));
             }
           });
     }
@@ -119,106 +121,99 @@ final class PlainReader implements Reader {
       KeyRange partition = area.partitions().get(i);
       sweeps.read(i, (int) Arrays.stream(few).filter(partition::contains).count());
     }
-    return new Read(rows, loop.nanoTime());
+    long now = loop.nanoTime();
+    CopyState before = opened ? lives.state() : CopyState.UNKNOWN;
+    return new Read(
+        rows,
+        now,
+        audited ? changes.read(rows, TimeUnit.NANOSECONDS.toMillis(now), before) : List.of(),
+        Stream.concat(goneBack(rows).stream(), missing(rows).stream())
+            .map(question -> suspects.hold(before, question))
+            .toList());
   }
 
   private void judge(Read read, Lives.Since since) {
     Rows rows = read.rows;
     opened &= since != Lives.Since.BREAK;
-    if (!opened || !since.keepsCommits()) {
+    Heartbeat shown = Heartbeat.read(rows.values(), few.length - 1);
+    if (opened && since.keepsCommits()) {
+      changes.unbroken(read.changes, shown);
+    } else {
       changes.broken();
     }
-    Heartbeat shown = Heartbeat.read(rows.values(), few.length - 1);
-    if (since == Lives.Since.FORWARD && shown.ordinal() < newest.ordinal()) {
-      suspectGoneBack(rows, newest, read.at);
-    } else {
-      newest = shown;
-    }
-    List<BalanceChange> counted =
-        audited ? changes.read(rows, TimeUnit.NANOSECONDS.toMillis(read.at)) : List.of();
-    if (!counted.isEmpty()) {
-      sink.accept(counted);
-    }
-    int bad = firstWithoutBalance(rows);
-    if (bad < 0) {
+    goneBack(rows)
+        .filter(question -> since == Lives.Since.FORWARD)
+        .ifPresentOrElse(question -> suspects.suspect(question, read.at), () -> newest = shown);
+    Optional<Question> missing = missing(rows);
+    if (missing.isEmpty()) {
       opened = true;
     } else if (opened) {
-      suspectMissing(rows, bad, read.at);
+      suspects.suspect(missing.get(), read.at);
     } else {
       sweeps.notJudged();
     }
+    read.held.forEach(Runnable::run);
   }
 
-  /** If the copy never shows that heartbeat again it has lost it, which is for the audit to say. */
-  private void suspectGoneBack(Rows rows, Heartbeat before, long at) {
+  private Optional<Question> goneBack(Rows rows) {
+    if (Heartbeat.read(rows.values(), few.length - 1).ordinal() >= newest.ordinal()) {
+      return Optional.empty();
+    }
     String got = Text.of(rows.values(), few.length - 1);
-    String earlier = new String(before.bytes(), StandardCharsets.US_ASCII);
+    String earlier = new String(newest.bytes(), StandardCharsets.US_ASCII);
     Row read = new Row(How.EARLIER_READ, Heartbeat.KEY, rows.version(), got, earlier);
-    suspects.suspect(
-        read,
-        () ->
-            copy.readNow(new long[] {Heartbeat.KEY})
-                .thenApply(
-                    now ->
-                        Heartbeat.read(now.values(), 0).lacks(before)
-                            ? Open.STILL_WRONG
-                            : new Contradicted(read)),
-        at);
+    return Optional.of(new Question.GoneBack(read, newest));
   }
 
-  private void suspectMissing(Rows rows, int row, long at) {
-    long key = rows.keys().get(row);
-    String got = Text.of(rows.values(), row);
-    Row read = new Row(How.LATER_READ, key, rows.version(), got, null);
-    suspects.suspect(
-        read,
-        () ->
-            copy.readNow(new long[] {key})
-                .thenApply(
-                    now ->
-                        CopyCalls.isBalance(now.values(), 0) && now.version() >= rows.version()
-                            ? Contradicted.by(read, now.values(), 0)
-                            : Open.STILL_WRONG),
-        at);
+  private static Optional<Question> missing(Rows rows) {
+    return IntStream.range(0, rows.size() - 1)
+        .filter(i -> !CopyCalls.isBalance(rows.values(), i))
+        .mapToObj(
+            i ->
+                new Row(
+                    How.LATER_READ,
+                    rows.keys().get(i),
+                    rows.version(),
+                    Text.of(rows.values(), i),
+                    null))
+        .findFirst()
+        .map(read -> new Question.NoBalance(read, rows.version()));
   }
 
-  private void readAgain(Rows first) {
+  private void readAgain(Rows first, CopyState before) {
     loop.when(
         copy.read(first.version(), hot),
         (second, failure) -> {
           pairing = false;
           if (failure == null) {
-            compare(first, second);
+            compare(first, second, before);
           }
         });
   }
 
-  private void compare(Rows first, Rows second) {
+  private void compare(Rows first, Rows second, CopyState before) {
     int row =
         IntStream.range(0, hot.length)
             .filter(i -> !first.values().same(i, second.values(), i))
             .findFirst()
             .orElse(-1);
     differed = (differed << 1 | (row < 0 ? 0 : 1)) & LAST_EIGHT;
-    if (row >= 0 && Integer.bitCount(differed) >= DIFFERING_PAIRS) {
-      Rows wrong = CopyCalls.isBalance(second.values(), row) ? first : second;
-      Rows other = CopyCalls.isBalance(second.values(), row) ? second : first;
-      suspects.contradicted(
-          new Row(
-              How.SECOND_READ,
-              hot[row],
-              first.version(),
-              Text.of(wrong.values(), row),
-              Text.of(other.values(), row)));
-    } else if (row >= 0) {
-      sweeps.notJudged();
+    if (row < 0) {
+      return;
     }
-  }
-
-  private static int firstWithoutBalance(Rows rows) {
-    return IntStream.range(0, rows.size() - 1)
-        .filter(i -> !CopyCalls.isBalance(rows.values(), i))
-        .findFirst()
-        .orElse(-1);
+    Rows wrong = CopyCalls.isBalance(second.values(), row) ? first : second;
+    Rows other = CopyCalls.isBalance(second.values(), row) ? second : first;
+    Row read =
+        new Row(
+            How.SECOND_READ,
+            hot[row],
+            first.version(),
+            Text.of(wrong.values(), row),
+            Text.of(other.values(), row));
+    if (Integer.bitCount(differed) >= DIFFERING_PAIRS) {
+      suspects.contradicted(read);
+    } else {
+      suspects.differed(before, read);
+    }
   }
 }

@@ -4,9 +4,8 @@ import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.capture.Watched;
-import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Method;
@@ -41,17 +40,6 @@ public final class Readers {
 
   /** Is called on the readers' loop. */
   public interface Listener {
-    void wrong(WrongReads found);
-
-    /** Only a slice of this copy's accounts is read back in each step, for now. */
-    default void sliced(String copy) {}
-
-    /** Some commits of this copy are not read back at all, as its reader fell too far behind. */
-    default void passedOver(String copy) {}
-
-    /** The run is about to end, and this copy has not shown whether a read was wrong. */
-    default void leftOpen(String copy) {}
-
     /** A transfer that a copy had shown was later fenced as absent. */
     default void takenBack(TransferId transfer) {}
 
@@ -61,12 +49,15 @@ public final class Readers {
 
   private final RunSpec spec;
   private final List<Area> areas;
+  private final boolean fleet;
   private final Network network;
   private final Loop loop;
   private final Store store;
   private final Predicate<String> hasFeed;
   private final Clock wallClock;
   private final Supplier<Optional<Reading>> due;
+  private final BooleanSupplier underLoad;
+  private final SuspicionBook book;
   private final Listener listener;
 
   /** By the number of their area, those that this node may read. */
@@ -91,9 +82,14 @@ public final class Readers {
       Predicate<String> hasFeed,
       Clock wallClock,
       Supplier<Optional<Reading>> due,
+      BooleanSupplier underLoad,
+      SuspicionBook book,
       Listener listener) {
+    this.underLoad = underLoad;
+    this.book = book;
     this.spec = spec;
     areas = Area.of(spec, store);
+    fleet = Roster.of(spec).isLarge();
     this.network = network;
     this.loop = loop;
     this.store = store;
@@ -135,13 +131,6 @@ public final class Readers {
     return reading;
   }
 
-  /**
-   * Completes when the listener knows what became of each read that looks wrong now. Thread-safe.
-   */
-  public CompletableFuture<?> settled() {
-    return loop.submit(() -> Futures.all(turns.values().stream().map(Turn::settled).toList()));
-  }
-
   private void tick() {
     long now = loop.nanoTime();
     if (now - tickedAt > 2 * BEAT.toNanos()) {
@@ -164,8 +153,10 @@ public final class Readers {
       Area area = areas.get(number);
       if (mayRead(area)) {
         BooleanSupplier feed = () -> hasFeed.test(area.copy());
+        Sweeps sweeps = new Sweeps(area, wallClock, loop::nanoTime, underLoad);
         turns.put(
-            number, new Turn(spec, area, network.self(), loop, store, feed, wallClock, listener));
+            number,
+            new Turn(spec, area, network.self(), loop, store, feed, sweeps, book, listener));
       }
     }
     return turns;
@@ -186,12 +177,16 @@ public final class Readers {
               if (number < known.areas().size()) {
                 turn.sweeps().learn(known.areas().get(number));
               }
-              turn.sweeps().ifAskedHere().ifPresent(read -> own.set(number, read));
+              // In a fleet only a node that has read an area speaks for it, so each has little to
+              // tell.
+              if (!fleet || turn.sweeps().wasAskedHere()) {
+                own.set(number, turn.sweeps().known());
+              }
               turn.beat(
                   number,
                   (node, beat) -> beats.computeIfAbsent(node, none -> new ArrayList<>()).add(beat));
             });
-    reading = known.merge(new Reading(own, 0));
+    reading = known.merge(new Reading(own, 0, 0));
 
     Map<List<Turn.Beat>, Out> bodies = new HashMap<>();
     beats.forEach(

@@ -6,25 +6,38 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Part;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * What has been read of each copy beside its snapshots. A pass needs every partition of every copy
- * to have answered once for each two seconds of load, and five times at least. Reading goes on
- * through the close, so a copy that was away can make that up.
+ * What has been read of each copy beside its snapshots. A read that was not made cannot be made
+ * later, so a pass needs every partition of every copy to have been read under load, for a time
+ * that the plan fixes. The load goes on until that is so.
  *
  * @param areas in the same order on every node; empty until reading has begun
  * @param judged how many of the areas' {@link AreaReading#changes} the audit has judged
+ * @param owedMillis the {@link AreaReading#loadedMillis} that a pass needs of each area
  */
-public record Reading(List<AreaReading> areas, long judged) implements Part<Reading> {
-  public static final Reading NONE = new Reading(List.of(), 0);
+public record Reading(List<AreaReading> areas, long judged, long owedMillis)
+    implements Part<Reading> {
+  public static final Reading NONE = new Reading(List.of(), 0, 0);
 
-  private static final long LEAST_SWEEPS = 5;
-  private static final long LOAD_MILLIS_FOR_A_SWEEP = 2000;
+  /**
+   * Readers must ask all the time, or the load pauses. But a plan's faults may keep a copy from
+   * answering for most of a run, and while it gives no answers it gives no wrong ones.
+   */
+  private static final int OWED_PART_OF_THE_LOAD = 4;
+
+  /** What a run of this duration owes before anything is read. */
+  public static Reading owedFor(Duration load) {
+    return new Reading(List.of(), 0, load.toMillis() / OWED_PART_OF_THE_LOAD);
+  }
 
   @Override
   public Reading merge(Reading other) {
@@ -34,37 +47,39 @@ public record Reading(List<AreaReading> areas, long judged) implements Part<Read
             : IntStream.range(0, areas.size())
                 .mapToObj(i -> areas.get(i).merge(other.areas.get(i)))
                 .toList();
-    return new Reading(both, Math.max(judged, other.judged));
+    return new Reading(
+        both, Math.max(judged, other.judged), Math.max(owedMillis, other.owedMillis));
   }
 
   @Override
   public List<Reason> doubts(Setting setting, Facts facts) {
-    long needed = needed(facts);
+
     if (areas.isEmpty()) {
       return List.of(new Reason(ReasonCode.TOO_LITTLE_READING, "No copy's reads were checked."));
     }
+    return shortfall().stream().toList();
+  }
+
+  /** Why the reading under load is not enough yet. */
+  public Optional<Reason> shortfall() {
     return areas.stream()
-        .filter(area -> area.sweeps() < needed)
-        .min(Comparator.comparingLong(AreaReading::sweeps))
+        .filter(area -> area.loadedMillis() < owedMillis)
+        .min(Comparator.comparingLong(AreaReading::loadedMillis))
         .map(
             area ->
                 new Reason(
                     ReasonCode.TOO_LITTLE_READING,
-                    "A partition of %s answered %d reads of single rows, and a pass needs %d."
-                        .formatted(area.copy(), area.sweeps(), needed)))
-        .stream()
-        .toList();
+                    String.format(
+                        Locale.ROOT,
+                        "Under load, a partition of %s answered reads of single rows for %,d ms, and a pass needs %,d.",
+                        area.copy(),
+                        area.loadedMillis(),
+                        owedMillis)));
   }
 
   @Override
   public boolean canWait() {
     return true;
-  }
-
-  /** A number that grows while the reading that is owed is made up. */
-  @Override
-  public long headway(Facts facts) {
-    return areas.stream().mapToLong(area -> Math.min(area.sweeps(), needed(facts))).sum();
   }
 
   /** A number that grows while some reader is behind the load. */
@@ -74,7 +89,7 @@ public record Reading(List<AreaReading> areas, long judged) implements Part<Read
 
   /** Adds changes that the audit has judged. */
   public Reading judging(long changes) {
-    return new Reading(List.of(), judged + changes);
+    return new Reading(List.of(), judged + changes, 0);
   }
 
   /** The figures for the report, since reading was due. */
@@ -89,9 +104,5 @@ public record Reading(List<AreaReading> areas, long judged) implements Part<Read
                     area.longestUnreadMillis(dueAt.toEpochMilli()),
                     area.copy()))
         .reduce(new ReadCounts(0, Math.max(0, waiting), 0, ""), ReadCounts::plus);
-  }
-
-  private static long needed(Facts facts) {
-    return Math.max(LEAST_SWEEPS, facts.clock().loadMillis() / LOAD_MILLIS_FOR_A_SWEEP);
   }
 }

@@ -14,12 +14,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rows to read at one position.
  *
+ * @param listedAfter where the list of changes began that has these rows
  * @param values what the copy's history says they hold; null for accounts that only need a balance
  */
 @SuppressWarnings("ArrayRecordComponent") // The keys are passed along, never compared.
-record RowSample(long position, long[] keys, @Nullable Values values) {
+record RowSample(long listedAfter, long position, long[] keys, @Nullable Values values) {
   /** The rows that these changes wrote, as they are at the end. The newest come first. */
-  static RowSample after(List<Changes> pages, long through) {
+  static RowSample after(List<Changes> pages, long after, long through) {
     int most = pages.stream().mapToInt(Changes::size).sum();
     LongHashSet seen = new LongHashSet(2 * most);
     Longs keys = new Longs(most);
@@ -33,7 +34,7 @@ record RowSample(long position, long[] keys, @Nullable Values values) {
         }
       }
     }
-    return new RowSample(through, keys.toArray(), values);
+    return new RowSample(after, through, keys.toArray(), values);
   }
 
   /** The first few rows that the first page of some changes wrote, as they were at the start. */
@@ -47,12 +48,12 @@ record RowSample(long position, long[] keys, @Nullable Values values) {
         values.add(page.before(), i);
       }
     }
-    return new RowSample(after, keys.toArray(), values);
+    return new RowSample(after, after, keys.toArray(), values);
   }
 
   /** The first few rows, at a position through which they have not changed. */
   RowSample first(int most, long at) {
-    return new RowSample(at, Arrays.copyOf(keys, Math.min(most, keys.length)), values);
+    return new RowSample(listedAfter, at, Arrays.copyOf(keys, Math.min(most, keys.length)), values);
   }
 
   /** A row of an answer that is not right, beside what history says of it. */

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * read back, so no hidden commit is passed over. Under a heavy load each step takes only one slice
  * of a partition's accounts, in turn, and at most {@link #MOST} steps take them all.
  */
-final class Slices {
+public final class Slices {
   /** Up to so many changes a second, which 64,000 transfers make, every one is read back. */
   private static final long FULL_RATE = 192_000;
 
@@ -56,6 +56,11 @@ final class Slices {
     measuredFrom = nanoTime.getAsLong();
     restsUntil = measuredFrom;
     keptUpAt = measuredFrom;
+  }
+
+  /** Whether a load of so many transfers a second is read back in slices. */
+  public static boolean areNeededAt(long rate) {
+    return 3 * rate > FULL_RATE;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.reads;
 
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Heartbeat;
@@ -11,7 +12,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class StaleLegs {
   private static final int MAX_FOLLOWED = 64;
-  private static final int MAX_DOUBTS = 4;
 
-  /** A doubt is repeated this long, so that a new leader hears of it too. */
+  /** The leader has long since taken up the suspicion of an account that stays stale so long. */
   private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   /**
@@ -42,9 +41,9 @@ final class StaleLegs {
     private long position;
     private int reads = 1;
     private boolean healed;
-    private @Nullable ReadDoubt doubt;
+    private @Nullable Suspicion saved;
 
-    private Stale(Leg leg, Heartbeat since, Heartbeat shown, long position, long at) {
+    Stale(Leg leg, Heartbeat since, Heartbeat shown, long position, long at) {
       this.position = position;
       this.leg = leg;
       this.since = since;
@@ -56,18 +55,31 @@ final class StaleLegs {
 
   private final CopyCalls copy;
   private final Loop loop;
-  private final Consumer<WrongReads> sink;
+  private final SuspicionBook book;
   private final Deque<Stale> followed = new ArrayDeque<>();
-  private final Deque<Stale> doubted = new ArrayDeque<>();
 
-  StaleLegs(CopyCalls copy, Loop loop, Consumer<WrongReads> sink) {
+  StaleLegs(CopyCalls copy, Loop loop, SuspicionBook book) {
     this.copy = copy;
     this.loop = loop;
-    this.sink = sink;
+    this.book = book;
   }
 
-  void add(Leg leg, Heartbeat since, Heartbeat shown, long position, long at) {
-    followed.add(new Stale(leg, since, shown, position, at));
+  /** Saves what the leader needs to judge the read, should this node not get to the end. */
+  void save(Stale one, CopyState before) {
+    if (Lives.goesForward(before)) {
+      Question question =
+          copy.readsThePast()
+              ? secondRead(one)
+              : new Question.NextHeartbeat(
+                  new ReadDoubt(
+                      reads(one, How.RECEIPT), one.since, one.since, one.leg.receipt, true),
+                  one.shown + BalanceChanges.HEARTBEATS_AHEAD);
+      one.saved = book.raise(copy.copy(), new Question.UnlessRestarted(before, question));
+    }
+  }
+
+  void follow(Stale one) {
+    followed.add(one);
     if (followed.size() > MAX_FOLLOWED) {
       followed.remove();
     }
@@ -75,12 +87,12 @@ final class StaleLegs {
 
   /** The copy may have taken back the commit that undid a leg. */
   void broken() {
+    followed.forEach(this::clear);
     followed.clear();
   }
 
   List<Stale> toRead(long now) {
-    followed.removeIf(one -> now - one.lastAt > KEPT_NANOS || now - one.firstAt > 4 * KEPT_NANOS);
-    doubted.removeIf(one -> now - one.lastAt > KEPT_NANOS);
+    followed.removeIf(one -> now - one.firstAt > KEPT_NANOS);
     return List.copyOf(followed);
   }
 
@@ -96,6 +108,7 @@ final class StaleLegs {
         one.shown = shown.ordinal();
       } else if (balance != one.leg.after) {
         followed.remove(one);
+        clear(one);
       } else if (shown.ordinal() < one.shown + BalanceChanges.HEARTBEATS_AHEAD) {
         one.healed = true;
       } else if (followed.remove(one)) {
@@ -109,26 +122,37 @@ final class StaleLegs {
     return followed.stream().anyMatch(one -> (one.healed ? one.lastAt : one.firstAt) - time > 0);
   }
 
-  List<ReadDoubt> doubts() {
-    return doubted.stream().map(one -> one.doubt).toList();
-  }
-
   private void doubt(Stale one, Heartbeat until) {
     if (copy.readsThePast()) {
       loop.when(
-          copy.read(one.position, new long[] {one.leg.account}),
-          (again, failure) -> {
-            if (failure == null && Decimal.read(again.values(), 0) == one.leg.after) {
-              sink.accept(reads(one, How.SECOND_READ));
+          secondRead(one).ask(copy),
+          (answer, failure) -> {
+            if (answer instanceof Answer.Contradicted) {
+              book.prove(reads(one, How.SECOND_READ), one.saved);
+            }
+            if (failure == null) {
+              clear(one);
             }
           });
       return;
     }
-    one.doubt = new ReadDoubt(reads(one, How.RECEIPT), one.since, until, one.leg.receipt);
-    doubted.add(one);
-    if (doubted.size() > MAX_DOUBTS) {
-      doubted.remove();
+    ReadDoubt doubt =
+        new ReadDoubt(reads(one, How.RECEIPT), one.since, until, one.leg.receipt, false);
+    if (one.saved == null) {
+      book.raise(copy.copy(), doubt);
+    } else {
+      book.replace(one.saved, doubt);
     }
+  }
+
+  private void clear(Stale one) {
+    if (one.saved != null) {
+      book.clear(one.saved);
+    }
+  }
+
+  private Question secondRead(Stale one) {
+    return new Question.SamePosition(reads(one, How.SECOND_READ).rows().get(0));
   }
 
   private WrongReads reads(Stale one, How how) {

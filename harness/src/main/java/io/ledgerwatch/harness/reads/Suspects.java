@@ -1,67 +1,41 @@
 package io.ledgerwatch.harness.reads;
 
-import io.ledgerwatch.api.Values;
+import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.Row;
-import io.ledgerwatch.audit.judge.Text;
-import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reads of one copy that look wrong. A damaged row looks the same at first, so the store is
- * asked about a few rows until it shows which it was. Wrong reads that follow each other closely
- * are reported together: at once, and again as they go on.
+ * One node's reads of one copy that look wrong. Each is saved in the node's book, and the store is
+ * then asked about it until it answers. Wrong reads that follow each other closely are reported
+ * together: at once, and again as they go on.
  */
 final class Suspects {
   private static final int MAX_ROWS = 4;
-  private static final int MAX_ASKED = 8;
+
+  /** One failover makes a few reads of each partition look wrong. */
+  private static final int MAX_ASKED_OF_A_PARTITION = 8;
+
+  private static final long LONGEST_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   /** A row that stays wrong is asked about less and less often: after this part of its age. */
   private static final int RETRY_SHARE = 16;
 
-  private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final long SAME_EPISODE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final Duration QUIET = Duration.ofMillis(250);
 
-  private static final long SETTLE_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  /** Asks the store about one suspect row. A future that fails means "ask again". */
-  interface Question {
-    CompletableFuture<Answer> ask();
-  }
-
-  /** What a question found. */
-  sealed interface Answer {}
-
-  /** The store has contradicted the read. */
-  record Contradicted(Row row) implements Answer {
-    static Contradicted by(Row read, Values right, int i) {
-      return new Contradicted(
-          new Row(read.how(), read.key(), read.position(), read.got(), Text.of(right, i)));
-    }
-  }
-
-  /** The other answers. */
-  enum Open implements Answer {
-    STILL_WRONG,
-    /** The read gave what the copy stores, which is for the audit to judge. */
-    STORED,
-    CANNOT_TELL
-  }
-
   private static final class Episode {
+    @Nullable Suspicion first;
+    int doubts;
     final long firstAt;
     final List<Row> rows = new ArrayList<>();
     long lastAt;
@@ -81,60 +55,85 @@ final class Suspects {
   }
 
   private final @Nullable String copy;
+  private final CopyCalls calls;
   private final Loop loop;
-  private final Consumer<WrongReads> sink;
+  private final SuspicionBook book;
   private final Runnable notJudged;
-  private final Map<Long, Row> asked = new LinkedHashMap<>();
-
-  /** By its row, the next asking of each question that waits for it. */
-  private final Map<Long, Runnable> waiting = new HashMap<>();
-
+  private final int mostAsked;
+  private final Set<Asked> asked = new HashSet<>();
+  private boolean overflowed;
   private @Nullable Episode latest;
 
-  Suspects(@Nullable String copy, Loop loop, Consumer<WrongReads> sink, Runnable notJudged) {
+  /** A row that keeps giving the same wrong value is asked about once. */
+  private record Asked(long key, @Nullable String got) {}
+
+  /**
+   * @param copy null if the store does not say which copy answers
+   * @param partitions how many are read apart from each other
+   */
+  Suspects(
+      @Nullable String copy,
+      CopyCalls calls,
+      int partitions,
+      Loop loop,
+      SuspicionBook book,
+      Runnable notJudged) {
     this.copy = copy;
+    this.calls = calls;
     this.loop = loop;
-    this.sink = sink;
+    this.book = book;
     this.notJudged = notJudged;
+    mostAsked = MAX_ASKED_OF_A_PARTITION * partitions;
   }
 
-  /** Takes an answer that has just come, with one row of it that looks wrong. */
-  void suspect(Row row, Question question) {
-    suspect(row, question, loop.nanoTime());
+  /** Takes an answer that has just come, with the question about one row that looks wrong. */
+  void suspect(Question question) {
+    suspect(question, loop.nanoTime());
   }
 
   /** The same, for an answer that came at an earlier time. */
-  void suspect(Row row, Question question, long cameAt) {
+  void suspect(Question question, long cameAt) {
     Episode episode = episode(cameAt);
-    if (episode.rows.size() < MAX_ROWS
-        && asked.size() < MAX_ASKED
-        && asked.putIfAbsent(row.key(), row) == null) {
-      ask(episode, row.key(), question, loop.nanoTime());
+    Asked row = new Asked(question.read().key(), question.read().got());
+    if (episode.rows.size() >= MAX_ROWS || asked.contains(row)) {
+      return;
+    }
+    if (asked.size() < mostAsked) {
+      asked.add(row);
+      Suspicion saved = book.raise(copy, question);
+      episode.first = episode.first == null ? saved : episode.first;
+      ask(episode, saved, question, loop.nanoTime());
+    } else if (!overflowed) {
+      // It stands for all that there is no room to ask about.
+      overflowed = true;
+      book.raise(copy, new Question.Unanswerable(question.read()));
     }
   }
 
-  /** The rows that the store is being asked about. */
-  List<Row> open() {
-    return List.copyOf(asked.values());
-  }
-
-  /** Hurries the questions that are open now, and says within seconds whether all were answered. */
-  CompletableFuture<Boolean> settle() {
-    return settle(open(), loop.nanoTime());
-  }
-
-  private CompletableFuture<Boolean> settle(List<Row> rows, long since) {
-    List<Row> left = rows.stream().filter(asked::containsValue).toList();
-    if (left.isEmpty() || loop.nanoTime() - since > SETTLE_NANOS) {
-      return CompletableFuture.completedFuture(left.isEmpty());
+  /**
+   * Saves a read that is wrong unless the copy has restarted since it was in this state, while its
+   * reader finds that out. If the reader gets that far, it runs the result, which clears it.
+   */
+  Runnable hold(CopyState before, Question question) {
+    if (!Lives.goesForward(before)) {
+      return () -> {};
     }
+    Suspicion saved = book.raise(copy, new Question.UnlessRestarted(before, question));
+    return () -> book.clear(saved);
+  }
 
-    left.stream()
-        .map(row -> waiting.get(row.key()))
-        .filter(Objects::nonNull)
-        .forEach(Runnable::run);
-    return Futures.after(loop, Duration.ofNanos(RETRY_NANOS))
-        .thenCompose(due -> settle(left, since));
+  /**
+   * Takes a read that differs from another at the same position. Damage does that, which the audit
+   * finds, and so does a failover since the copy was in this state.
+   */
+  void differed(CopyState before, Row read) {
+    if (!before.mayGoBack() && !(before.life().isEmpty() && before.tail().isEmpty())) {
+      ReadDoubt doubt =
+          new ReadDoubt(WrongReads.one(copy, read), Heartbeat.NONE, Heartbeat.NONE, null, false);
+      suspect(new Question.UnlessRestarted(before, new Question.NextHeartbeat(doubt, 1)));
+    } else {
+      notJudged.run();
+    }
   }
 
   /** Takes an answer that has just come, and is contradicted already. */
@@ -152,30 +151,36 @@ final class Suspects {
     return episode;
   }
 
-  private void ask(Episode episode, long key, Question question, long since) {
+  private void ask(Episode episode, Suspicion saved, Question question, long since) {
     long askedAt = loop.nanoTime();
+    long wait =
+        Math.min(LONGEST_RETRY_NANOS, Math.max(RETRY_NANOS, (askedAt - since) / RETRY_SHARE));
     loop.when(
-        question.ask(),
+        question.ask(calls),
         (answer, failure) -> {
-          if (answer == Open.STILL_WRONG) {
+          if (failure != null || answer == Answer.Plain.NONE_YET) {
+            loop.schedule(Duration.ofNanos(wait), () -> ask(episode, saved, question, since));
+          } else if (answer instanceof Answer.StillWrong still) {
             episode.saw(askedAt);
-          }
-          boolean open = failure != null || answer == Open.STILL_WRONG;
-          if (open && askedAt - since < GIVE_UP_NANOS) {
-            long wait = Math.max(RETRY_NANOS, (askedAt - since) / RETRY_SHARE);
-            CompletableFuture<Void> due = Futures.after(loop, Duration.ofNanos(wait));
-            waiting.put(key, () -> due.complete(null));
-            loop.when(due, (now, never) -> ask(episode, key, question, since));
-            return;
-          }
-          asked.remove(key);
-          waiting.remove(key);
-          if (answer instanceof Contradicted found) {
-            confirm(episode, found.row());
-          } else if (answer != Open.STORED) {
-            notJudged.run();
+            loop.schedule(Duration.ofNanos(wait), () -> ask(episode, saved, still.next(), since));
+          } else {
+            asked.remove(new Asked(question.read().key(), question.read().got()));
+            take(episode, saved, answer);
           }
         });
+  }
+
+  private void take(Episode episode, Suspicion saved, Answer answer) {
+    if (answer instanceof Answer.ForTheAudit passed && episode.doubts++ < MAX_ROWS) {
+      book.replace(saved, passed.doubt());
+      return;
+    }
+    if (answer instanceof Answer.Contradicted found) {
+      confirm(episode, found.row());
+    } else if (answer == Answer.Plain.EXCUSED) {
+      notJudged.run();
+    }
+    book.clear(saved);
   }
 
   private void confirm(Episode episode, Row row) {
@@ -204,6 +209,7 @@ final class Suspects {
     episode.reportedReads = episode.reads;
     episode.reportedNanos = episode.lastAt - episode.firstAt;
     long millis = TimeUnit.NANOSECONDS.toMillis(episode.reportedNanos);
-    sink.accept(new WrongReads(copy, episode.reads, millis, List.copyOf(episode.rows)));
+    book.prove(
+        new WrongReads(copy, episode.reads, millis, List.copyOf(episode.rows)), episode.first);
   }
 }

@@ -3,24 +3,39 @@ package io.ledgerwatch.harness.reads;
 import java.time.Clock;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** Adds one node's reads of an area to what it has heard of the others'. */
 final class Sweeps {
+  /** A sweep counts for the time since the last one, but for no more than a brief fault lasts. */
+  private static final long MOST_NANOS_FOR_A_SWEEP = TimeUnit.SECONDS.toNanos(1);
+
   private final Clock wallClock;
+  private final LongSupplier nanoTime;
+  private final BooleanSupplier underLoad;
   private final int partitions;
 
   /** The partitions that have answered in the sweep under way. */
   private final BitSet answered = new BitSet();
 
   private AreaReading known;
+  private long sweptAt;
   private boolean hasRead;
   private boolean askedHere;
 
-  Sweeps(Area area, Clock wallClock) {
+  Sweeps(Area area, Clock wallClock, LongSupplier nanoTime, BooleanSupplier underLoad) {
+    this.nanoTime = nanoTime;
+    this.underLoad = underLoad;
     this.wallClock = wallClock;
     partitions = area.partitions().size();
     known = AreaReading.none(area.copy());
+  }
+
+  /** Notes that it is this node's turn from now on. */
+  void begin() {
+    sweptAt = nanoTime.getAsLong();
   }
 
   /** Notes that a partition has answered, and that this many of its rows were judged. */
@@ -36,6 +51,7 @@ final class Sweeps {
 
   void asked() {
     askedHere = true;
+    sweptAt = underLoad.getAsBoolean() ? sweptAt : nanoTime.getAsLong();
     add(false, 0, 0, 0, 0);
   }
 
@@ -59,9 +75,8 @@ final class Sweeps {
     return known;
   }
 
-  /** Only a node that has read an area speaks for it, so that each has little to tell. */
-  Optional<AreaReading> ifAskedHere() {
-    return askedHere ? Optional.of(known) : Optional.empty();
+  boolean wasAskedHere() {
+    return askedHere;
   }
 
   /** Whether any partition has answered this node since this was last asked. */
@@ -76,13 +91,23 @@ final class Sweeps {
     learn(
         new AreaReading(
             known.copy(),
-            sweep ? List.of(new AreaReading.Stretch(now, now)) : List.of(),
+            sweep ? List.of(new AreaReading.Stretch(now, now, 0)) : List.of(),
             0,
-            now,
+            // It moves even if an earlier reader's clock was ahead, as the leader's sign of life.
+            now < known.askedAt() ? known.askedAt() + 1 : now,
             known.sweeps() + (sweep ? 1 : 0),
             known.checked() + rows,
             known.notJudged() + notJudged,
             known.changes() + changes,
-            known.lateSteps() + lateSteps));
+            known.lateSteps() + lateSteps,
+            known.loadedMillis() + (sweep ? takeLoadedMillis() : 0)));
+  }
+
+  private long takeLoadedMillis() {
+    long since = nanoTime.getAsLong() - sweptAt;
+    sweptAt += since;
+    return underLoad.getAsBoolean()
+        ? TimeUnit.NANOSECONDS.toMillis(Math.min(since, MOST_NANOS_FOR_A_SWEEP))
+        : 0;
   }
 }

@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.reads;
 
 import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Promise;
@@ -9,20 +10,13 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
-import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.harness.reads.Suspects.Answer;
-import io.ledgerwatch.harness.reads.Suspects.Contradicted;
-import io.ledgerwatch.harness.reads.Suspects.Open;
 import io.ledgerwatch.wire.Loop;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -36,14 +30,13 @@ public final class WorkerReads {
 
   private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int SAMPLE_ROWS = 32;
-  private static final int MAX_FOUND = 4;
 
   private final Bank bank;
   private final Loop loop;
   private final Store store;
   private final FreshReads fresh;
   private final OrderChecks order;
-  private final Map<String, WrongReads> found = new LinkedHashMap<>();
+  private final SuspicionBook book;
   private final Map<Integer, Suspects> suspects = new HashMap<>();
 
   /** For each source, the lowest position at which it has shown a trace of a transfer. */
@@ -53,12 +46,13 @@ public final class WorkerReads {
   private int samples;
   private long notJudged;
 
-  public WorkerReads(RunSpec spec, Loop loop, Store store) {
+  public WorkerReads(RunSpec spec, Loop loop, Store store, SuspicionBook book) {
+    this.book = book;
     bank = spec.bank();
     this.loop = loop;
     this.store = store;
     fresh = new FreshReads(loop, store, this::suspects);
-    order = new OrderChecks(spec, loop, store, this::keep, () -> notJudged++);
+    order = new OrderChecks(spec, loop, store, book, () -> notJudged++);
     sampledAt = loop.nanoTime();
   }
 
@@ -71,11 +65,6 @@ public final class WorkerReads {
   /** Takes a read of a slot that had reached further before the read was sent. */
   public void slotBehind(long slot, long reached, LatestRows read, int row) {
     fresh.slotBehind(slot, reached, read, row);
-  }
-
-  /** The first few runs of wrong reads, each as far as it has got. */
-  public List<WrongReads> found() {
-    return List.copyOf(found.values());
   }
 
   /** The most attempts that may go together, if each receipt is to be read in time. */
@@ -91,11 +80,6 @@ public final class WorkerReads {
   /** Whether the last commits may yet show a wrong read. That ends within seconds of the load. */
   public boolean isBusy() {
     return order.isBusy();
-  }
-
-  /** The latest reads that only the audit can judge. */
-  public List<ReadDoubt> doubts() {
-    return order.doubts();
   }
 
   /** How many answers looked wrong, where the store then gave no way to tell. */
@@ -114,7 +98,7 @@ public final class WorkerReads {
     readAgain(keys, read, row, false);
   }
 
-  /** Takes a read that gave an account no balance. */
+  /** Takes a read that gave an account no balance, or more than the whole bank has. */
   public void noBalance(long[] keys, LatestRows read, int row) {
     if (!hasReachedOpening(keys, read, row)) {
       notJudged++;
@@ -123,8 +107,9 @@ public final class WorkerReads {
     int source = source(read, row);
     String got = Text.of(read.values(), row);
     Row wrong = new Row(How.LATER_READ, keys[row], position(read, row), got, null);
-    long writtenAt = read.writtenAt().get(row);
-    suspects(source).suspect(wrong, () -> findBalance(source, wrong, writtenAt));
+    long notBefore =
+        calls(source).readsThePast() ? Math.max(wrong.position(), read.writtenAt().get(row)) : 0;
+    suspects(source).suspect(new Question.NoBalance(wrong, notBefore));
   }
 
   static int source(LatestRows read, int row) {
@@ -165,21 +150,10 @@ public final class WorkerReads {
         : !read.values().isAbsent(row);
   }
 
-  /** A row that a commit has spoiled stays so, as no transfer writes over it. */
-  private CompletableFuture<Answer> findBalance(int source, Row wrong, long writtenAt) {
-    CopyCalls copy = new CopyCalls(store, store.copies().get(Math.max(0, source)));
-    long notBefore = copy.readsThePast() ? Math.max(wrong.position(), writtenAt) : 0;
-    return copy.readNow(new long[] {wrong.key()})
-        .thenApply(
-            rows ->
-                rows.version() >= notBefore && CopyCalls.isBalance(rows.values(), 0)
-                    ? Contradicted.by(wrong, rows.values(), 0)
-                    : Open.STILL_WRONG);
-  }
-
   /**
    * Reads some rows at the position that their source named. A failover that uses positions again
-   * makes one such pair of reads differ, and so does damage; so a second pair must differ too.
+   * makes one such pair of reads differ, and so does damage. So one pair is only suspected, and a
+   * second one is proof.
    */
   private void readAgain(long[] keys, LatestRows read, int row, boolean differedBefore) {
     int source = source(read, row);
@@ -187,10 +161,11 @@ public final class WorkerReads {
     if (source == UNKNOWN_SOURCE || position == 0) {
       return;
     }
-    CopyCalls copy = new CopyCalls(store, store.copies().get(source));
+    CopyCalls copy = calls(source);
     if (!copy.readsThePast()) {
       return;
     }
+    CopyState before = new CopyState("", book.earlierTail(copy.copy()), "", 0);
     int[] rows =
         IntStream.range(row, keys.length)
             .filter(i -> source(read, i) == source && position(read, i) == position)
@@ -201,15 +176,17 @@ public final class WorkerReads {
         copy.read(position, sample),
         (again, failure) -> {
           int at = failure == null ? firstDifference(read, rows, again) : -1;
-          if (at >= 0 && differedBefore) {
-            String got = Text.of(read.values(), rows[at]);
-            String right = Text.of(again.values(), at);
-            suspects(source)
-                .contradicted(new Row(How.SECOND_READ, sample[at], position, got, right));
-          } else if (at >= 0) {
+          if (at < 0) {
+            return;
+          }
+          String got = Text.of(read.values(), rows[at]);
+          Row wrong =
+              new Row(How.SECOND_READ, sample[at], position, got, Text.of(again.values(), at));
+          if (differedBefore) {
+            suspects(source).contradicted(wrong);
+          } else {
+            suspects(source).differed(before, wrong);
             readBothAgain(sample);
-          } else if (differedBefore) {
-            notJudged++;
           }
         });
   }
@@ -220,8 +197,6 @@ public final class WorkerReads {
         (read, failure) -> {
           if (failure == null && read.size() == keys.length) {
             readAgain(keys, read, 0, true);
-          } else {
-            notJudged++;
           }
         });
   }
@@ -233,15 +208,13 @@ public final class WorkerReads {
         .orElse(-1);
   }
 
-  private void keep(WrongReads reads) {
-    if (found.size() < MAX_FOUND || found.containsKey(reads.subject())) {
-      found.put(reads.subject(), reads);
-    }
+  private CopyCalls calls(int source) {
+    return new CopyCalls(store, store.copies().get(Math.max(0, source)));
   }
 
   private Suspects suspects(int source) {
     String copy = source == UNKNOWN_SOURCE ? null : store.copies().get(source);
     return suspects.computeIfAbsent(
-        source, unused -> new Suspects(copy, loop, this::keep, () -> notJudged++));
+        source, unused -> new Suspects(copy, calls(source), 1, loop, book, () -> notJudged++));
   }
 }

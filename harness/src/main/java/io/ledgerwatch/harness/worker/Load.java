@@ -5,8 +5,6 @@ import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.WrongReads;
-import io.ledgerwatch.harness.reads.ReadDoubt;
 import io.ledgerwatch.harness.time.Effort;
 import io.ledgerwatch.harness.time.RunTime;
 import java.time.Duration;
@@ -76,7 +74,6 @@ public interface Load {
    * @param slotsBehind whether a slot keeps lacking a transfer that the store had acknowledged
    * @param awaitsAudit whether every stream waits for a slot whose receipt is not verified yet
    * @param readsNotJudged answers to this process that looked wrong, with no way to tell
-   * @param wrongReads the first few that this process has found. They are never taken off
    */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   record Status(
@@ -91,15 +88,11 @@ public interface Load {
       List<Transfer> marks,
       boolean slotsBehind,
       boolean awaitsAudit,
-      long readsNotJudged,
-      List<WrongReads> wrongReads,
-      List<ReadDoubt> readDoubts) {
+      long readsNotJudged) {
     /** A leader reads thousands a second, so what is empty is not sent. */
     public Status {
       outlived = Objects.requireNonNullElse(outlived, List.of());
       marks = Objects.requireNonNullElse(marks, List.of());
-      wrongReads = Objects.requireNonNullElse(wrongReads, List.of());
-      readDoubts = Objects.requireNonNullElse(readDoubts, List.of());
     }
 
     /** Less what the first auditor to hear it takes into the facts. */
@@ -116,9 +109,7 @@ public interface Load {
           List.of(),
           slotsBehind,
           awaitsAudit,
-          readsNotJudged,
-          List.of(),
-          readDoubts);
+          readsNotJudged);
     }
   }
 }

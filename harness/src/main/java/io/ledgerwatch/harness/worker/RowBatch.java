@@ -84,7 +84,7 @@ final class RowBatch extends Batch {
       boolean payable = true;
       for (int leg = 0; leg < legs; leg++) {
         long was = balance(batch, read, row + leg, lastWrite);
-        noBalance = was == Decimal.MALFORMED ? row + leg : noBalance;
+        noBalance = isBalance(was) ? noBalance : row + leg;
         balances[leg] = was + intent.move(keys[row + leg]);
         payable &= isBalance(was) && isBalance(balances[leg]);
       }

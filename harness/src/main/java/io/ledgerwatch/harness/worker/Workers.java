@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.IntentLog;
 import io.ledgerwatch.harness.log.StreamIds;
+import io.ledgerwatch.harness.reads.SuspicionBook;
 import io.ledgerwatch.harness.reads.WorkerReads;
 import io.ledgerwatch.harness.time.Tenths;
 import io.ledgerwatch.wire.Loop;
@@ -38,7 +39,14 @@ public final class Workers implements Load {
   private boolean hasReadBack;
 
   /** The workers hand in what is on their disk at once, and open no stream before an order. */
-  public Workers(RunSpec spec, String node, Loop loop, Store store, IntentLog log, ReplyDisk disk) {
+  public Workers(
+      RunSpec spec,
+      String node,
+      Loop loop,
+      Store store,
+      IntentLog log,
+      ReplyDisk disk,
+      SuspicionBook suspicions) {
     this.loop = loop;
     this.store = store;
     ring = spec.slots();
@@ -48,7 +56,7 @@ public final class Workers implements Load {
     pacer = new Pacer(spec, store.takesChains(), loop.nanoTime());
     health = new WorkerHealth(loop);
     slots = new SlotWatch(loop, store);
-    reads = new WorkerReads(spec, loop, store);
+    reads = new WorkerReads(spec, loop, store, suspicions);
     pipeline = new Pipeline(spec, loop, store, streams, pacer, book, slots, reads, health);
     loop.every(TICK, this::tick);
     loop.every(TICK, pipeline::keepTrying);
@@ -95,9 +103,7 @@ public final class Workers implements Load {
         stopped || handIns.arePending() ? handIns.marks() : List.of(),
         slots.isBehind(),
         streams.awaitAudit(),
-        reads.notJudged(),
-        reads.found(),
-        reads.doubts());
+        reads.notJudged());
   }
 
   public Acknowledgements acknowledgements() {

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.mockito.ArgumentMatchers.any;
 import static org.mockito.Mockito.doAnswer;
 import static org.mockito.Mockito.mock;
+import static org.mockito.Mockito.verify;
 import static org.mockito.Mockito.when;
 
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.Transfer;
@@ -15,6 +17,8 @@ import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.log.writer.Courier;
+import io.ledgerwatch.harness.reads.BalanceChange;
+import io.ledgerwatch.harness.sim.SimChanges;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
 import java.time.Duration;
@@ -39,6 +43,8 @@ class HearingTest {
   private final Map<String, List<Testimony>> disks =
       new HashMap<>(Map.of(WORKER, List.of(knows(1, 5, 6)), LOG, List.of(knows(2, 3, 0))));
   private final List<HandIn> handIns = new ArrayList<>();
+  private final RunObserver observer = mock(RunObserver.class);
+  private final SimChanges changes = new SimChanges();
   private final Hearing hearing;
   private Witnesses told = Witnesses.NONE;
 
@@ -53,11 +59,11 @@ class HearingTest {
               handIns.add(next);
               return next.taken;
             });
-    RunObserver observer = mock(RunObserver.class);
+
     doAnswer(call -> told = told.merge(call.<Facts>getArgument(0).part(Witnesses.NONE)))
         .when(observer)
         .learn(any());
-    hearing = new Hearing(courier, observer, Set.of(WORKER, LOG), disks::get);
+    hearing = new Hearing(courier, observer, Set.of(WORKER, LOG), disks::get, any -> changes);
   }
 
   private static Testimony knows(long stream, long sequence, long wholeBelow) {
@@ -92,6 +98,16 @@ class HearingTest {
 
     logTakesThem();
     assertThat(told.testified()).containsExactly(WORKER);
+  }
+
+  @Test
+  void theChangesOfBalancesThatANodeHadReadGoToTheAudit() {
+    changes.append(
+        List.of(new BalanceChange("a", 1, 5, 6, 0, Heartbeat.NONE, Heartbeat.NONE, null)));
+
+    speakFor(Facts.NONE, WORKER);
+
+    verify(observer).handIn(changes.load());
   }
 
   @Test

@@ -9,6 +9,7 @@ import static org.mockito.Mockito.when;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Streams;
@@ -20,12 +21,16 @@ import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.reads.ReadDoubt;
+import io.ledgerwatch.harness.reads.Suspicion;
+import io.ledgerwatch.harness.reads.Suspicions;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.World;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A worker meant to take account 1 from 997 to 998, and has read 997 beside its receipt. */
@@ -55,7 +60,28 @@ class DoubtAuditTest {
         version, key, before == null ? null : before.getBytes(US_ASCII), after.getBytes(US_ASCII));
   }
 
+  @Test
+  void aDoubtStaysOpenIfItsTransferIsBeforeTheHistoryThatIsLeft() {
+    change(8, 1, "998", "999");
+
+    assertThat(open()).singleElement().matches(one -> one.stage() instanceof ReadDoubt);
+  }
+
+  @Test
+  void suchAHistoryStillClearsItIfItHasTheBalanceThatWasRead() {
+    change(8, 1, "997", "998");
+
+    assertThat(open()).isEmpty();
+  }
+
   private boolean isFiled() {
+    List<Suspicion> open = open();
+    assertThat(open).allMatch(one -> one.stage() instanceof Suspicion.Proven);
+    return !open.isEmpty();
+  }
+
+  /** The first question for the history fails. */
+  private List<Suspicion> open() {
     World world = new World(1);
     SimNode node = world.start("auditor-1");
     FactKeeper.Shelf shelf = mock(FactKeeper.Shelf.class);
@@ -67,6 +93,9 @@ class DoubtAuditTest {
     Auditors auditors = mock(Auditors.class);
     when(auditors.layout()).thenReturn(layout);
     when(auditors.captured(any(), any(KeyRange.class)))
+        .thenReturn(
+            CompletableFuture.failedFuture(
+                new StoreException(StoreException.Kind.UNAVAILABLE, "away")))
         .thenReturn(completedFuture(new Capture(List.of(), List.of(history))));
     Window start = new Window(new Heartbeat(1, 1, 1), 0, 1, true);
     Window end = new Window(new Heartbeat(2, 2, 2), 0, 2, true);
@@ -79,11 +108,11 @@ class DoubtAuditTest {
     doubts.marked(end);
     WrongReads.Row row = new WrongReads.Row(WrongReads.How.RECEIPT, 1, 0, "997", "998");
     WrongReads reads = new WrongReads("a", 1, 0, List.of(row));
-    doubts.hear(new ReadDoubt(reads, end.heartbeat, end.heartbeat, new ReadDoubt.Slot(SLOT, 1)));
-    doubts.advance(copy -> 2);
-    world.run(Duration.ofSeconds(1));
-    doubts.advance(copy -> 2);
-    assertThat(doubts.isIdle()).isTrue();
-    return !keeper.facts().filings().isEmpty();
+    ReadDoubt doubt =
+        new ReadDoubt(reads, end.heartbeat, end.heartbeat, new ReadDoubt.Slot(SLOT, 1), false);
+    keeper.learn(Facts.of(Suspicions.NONE.with(new Suspicion("worker", 1, "a", 0, doubt))));
+    node.every(Duration.ofMillis(100), () -> doubts.advance(copy -> 2));
+    world.run(Duration.ofSeconds(2));
+    return keeper.facts().part(Suspicions.NONE).open();
   }
 }

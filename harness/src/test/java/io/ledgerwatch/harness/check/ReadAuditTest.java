@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.capture.Watched;
-import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.harness.reads.BalanceChange;
+import io.ledgerwatch.harness.reads.Question;
+import io.ledgerwatch.harness.reads.ReadDoubt;
+import io.ledgerwatch.harness.reads.Suspicion;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -33,13 +35,33 @@ class ReadAuditTest {
   }
 
   @Test
-  void aBalanceThatHistoryLacksIsWrongOnceThatIsVerified() {
-    audit.add(List.of(change("primary", 100, 42, 4, heartbeat(7))));
-
-    assertThat(audit.judge(6, 60).exhibits()).isEmpty();
-    assertThat(audit.judge(8, 80).exhibits())
+  void aBalanceThatHistoryLacksIsSuspectedOnceAndBeforeItIsVerified() {
+    List<BalanceChange> changes = List.of(change("primary", 100, 42, 4, heartbeat(7)));
+    audit.add(changes);
+    assertThat(audit.judge(1).suspicions())
         .singleElement()
-        .satisfies(found -> assertThat(found.reads().summary()).contains("primary", "\"42\""));
+        .satisfies(
+            found ->
+                assertThat(((ReadDoubt) found.stage()).reads().summary())
+                    .contains("primary", "\"42\""));
+
+    audit.add(changes);
+    assertThat(audit.judge(8).suspicions()).isEmpty();
+  }
+
+  @Test
+  void aBalanceIsJudgedHoweverFarTheAuditLags() {
+    for (long window = 21; window <= 400; window++) {
+      audit.marked(window, Math.max(8, window - 160));
+      audit.history("primary", heartbeat(window), Set.of());
+    }
+    audit.judge(295);
+
+    audit.add(List.of(change("primary", 100, 42, 300, heartbeat(302))));
+
+    assertThat(audit.judge(295).suspicions())
+        .singleElement()
+        .matches(one -> one.stage() instanceof ReadDoubt);
   }
 
   @Test
@@ -53,20 +75,27 @@ class ReadAuditTest {
   void nothingIsJudgedOnADroppedBranchInAGapOrBeforeThisLeader() {
     assertThat(judge(change("primary", 103, 42, 11, new Heartbeat(13, 999, 129)))).isEmpty();
     assertThat(judge(change("follower", 103, 42, 16, heartbeat(18)))).isEmpty();
-    assertThat(judge(change("primary", 100, 42, 1, heartbeat(3)))).isEmpty();
+    assertThat(judge(change("primary", 100, 42, 0, heartbeat(3)))).isEmpty();
     assertThat(judged).isZero();
   }
 
-  private List<Exhibit.Reads> judge(BalanceChange change) {
+  @Test
+  void aBalanceThatMayBeOfACommitJustBeforeThisLeaderBarsAPassAndAccusesNobody() {
+    assertThat(judge(change("primary", 100, 42, 1, heartbeat(3))))
+        .singleElement()
+        .matches(one -> one.stage() instanceof Question.Unanswerable);
+  }
+
+  private List<Suspicion> judge(BalanceChange change) {
     audit.add(List.of(change));
-    ReadAudit.Judged result = audit.judge(20, 200);
+    ReadAudit.Judged result = audit.judge(20);
     judged += result.changes();
-    return result.exhibits();
+    return result.suspicions();
   }
 
   private static BalanceChange change(
       String copy, long from, long to, long since, Heartbeat until) {
-    return new BalanceChange(copy, 7, from, to, 0, heartbeat(since), until);
+    return new BalanceChange(copy, 7, from, to, 0, heartbeat(since), until, null);
   }
 
   private static Heartbeat heartbeat(long ordinal) {

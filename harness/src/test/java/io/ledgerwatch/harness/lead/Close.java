@@ -186,9 +186,7 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
               List.of(),
               false,
               false,
-              0,
-              List.of(),
-              List.of()));
+              0));
     }
     if (polling) {
       log.round();

@@ -19,12 +19,17 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Ending;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.audit.WrongReads.How;
+import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.HistoryCoverage;
+import io.ledgerwatch.harness.reads.Question;
+import io.ledgerwatch.harness.reads.Suspicion;
+import io.ledgerwatch.harness.reads.Suspicions;
 import io.ledgerwatch.harness.search.Searches;
 import io.ledgerwatch.wire.CallException;
 import java.time.Instant;
@@ -149,13 +154,13 @@ class ClosingTest {
 
   @Test
   void aReadThatIsStillInDoubtBarsAPass() {
-    when(audit.hasOpenDoubts()).thenReturn(true);
+    when(audit.hasUnjudgedReads(anyLong())).thenReturn(true);
     assertGivesUp(MAX_PAUSE, ReasonCode.CLOSING_INCOMPLETE);
   }
 
   @Test
   void suchAReadDoesNotHoldUpAFail() {
-    when(audit.hasOpenDoubts()).thenReturn(true);
+    when(audit.hasUnjudgedReads(anyLong())).thenReturn(true);
     findALoss(true);
     assertGivesUp(AT_ONCE);
   }
@@ -231,13 +236,20 @@ class ClosingTest {
   }
 
   @Test
-  void aWitnessThatIsGoneIsListedOnlyAtTheEnd() {
+  void aWitnessThatIsGoneBarsNothing() {
     close.workerUp = false;
-    run(3);
-    assertThat(close.keeper.facts().skipped()).isEmpty();
-    run(3);
+    run(6);
     assertThat(ending).isEqualTo(Close.PASS);
-    assertThat(close.keeper.facts().skipped()).singleElement().asString().contains("worker-1");
+  }
+
+  @Test
+  void aSuspicionThatItLeftOpenDoes() {
+    close.workerUp = false;
+    Question question = new Question.NoBalance(new Row(How.LATER_READ, 1, 0, null, null), 0);
+    close.keeper.learn(
+        Facts.of(Suspicions.NONE.with(new Suspicion("worker-1", 1, null, 0, question))));
+
+    assertGivesUp(MAX_PAUSE, ReasonCode.UNSETTLED_READ);
   }
 
   static Stream<Object[]> waits() {
@@ -329,7 +341,7 @@ class ClosingTest {
   }
 
   @Test
-  void anAuditorThatStaysSilentIsWaitedForAndThenListed() {
+  void anAuditorThatStaysSilentIsWaitedForAndThenBarsNothing() {
     close.lastWord = new CompletableFuture<>();
     close.lagWindows = 1000;
     run(1);
@@ -339,21 +351,16 @@ class ClosingTest {
     assertThat(run(10)).isEqualTo(4);
     assertThat(closing.headway(audit, searches)).isGreaterThan(headway);
     assertThat(ending).isEqualTo(Close.PASS);
-    assertThat(close.keeper.facts().skipped())
-        .singleElement()
-        .asString()
-        .startsWith("auditor-2 did not answer");
   }
 
   @Test
-  void oneThatIsDownIsListedAtOnce() {
+  void oneThatIsDownIsNotWaitedFor() {
     close.lastWord =
         CompletableFuture.failedFuture(
             new CallException(CallException.Kind.NOT_DELIVERED, 0, "down"));
 
     run(1.5);
     assertThat(ending).isEqualTo(Close.PASS);
-    assertThat(close.keeper.facts().skipped()).hasSize(1);
   }
 
   @Test

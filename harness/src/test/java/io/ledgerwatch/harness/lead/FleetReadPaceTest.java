@@ -23,13 +23,13 @@ class FleetReadPaceTest {
       long now = Duration.ofSeconds(second).toNanos();
       commits.add(now, 1_000_000L * second);
       areas.set(0, late(second));
-      pace.see(now, new Reading(areas, 0).lateSteps(), true);
+      pace.see(now, new Reading(areas, 0, 0).lateSteps(), true);
 
       assertThat(pace.allowed()).as("the load allowed").isInfinite();
     }
   }
 
   private static AreaReading late(long steps) {
-    return new AreaReading("primary", List.of(), 0, 0, 0, 0, 0, 0, steps);
+    return new AreaReading("primary", List.of(), 0, 0, 0, 0, 0, 0, steps, 0);
   }
 }

@@ -28,7 +28,6 @@ class LastCallTest {
     assertThat(world.runUntil(() -> call.isOver(1), SECOND)).isTrue();
 
     assertThat(taken).containsExactly(7);
-    assertThat(call.notHeard()).isEmpty();
   }
 
   @Test
@@ -40,7 +39,6 @@ class LastCallTest {
     world.run(Duration.ofMillis(100));
 
     assertThat(call.isOver(1)).isFalse();
-    assertThat(call.notHeard().orElseThrow()).startsWith("auditor-2 did not answer");
   }
 
   private LastCall answeredWith(Object word) {

@@ -38,10 +38,6 @@ class MissingRepliesTest {
 
     assertThat(close.finish(2)).contains(Close.PASS);
     assertThat(close.keeper.facts().part(Proof.NONE).unheard()).hasSize(1);
-    assertThat(close.witnesses.notHeard())
-        .singleElement()
-        .asString()
-        .contains("In 1 of the streams");
   }
 
   @Test
@@ -149,13 +145,12 @@ class MissingRepliesTest {
   }
 
   @Test
-  void aWitnessThatIsGoneIsWaitedForAndThenListed() {
+  void aWitnessThatIsGoneIsWaitedForAndThenBarsNothing() {
     close.workerUp = false;
     close.answered = Set.of("log-1", "log-2");
 
     assertThat(close.finish(3)).isEmpty();
     assertThat(close.finish(2)).contains(Close.PASS);
-    assertThat(close.witnesses.notHeard()).singleElement().asString().contains("log-3, worker-1");
   }
 
   @Test

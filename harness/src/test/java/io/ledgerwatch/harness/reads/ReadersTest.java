@@ -2,6 +2,9 @@ package io.ledgerwatch.harness.reads;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.mockito.ArgumentMatchers.any;
+import static org.mockito.Mockito.mock;
+import static org.mockito.Mockito.when;
 
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyState;
@@ -16,11 +19,15 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.How;
+import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.reads.MisreadStore.Misread;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -35,6 +42,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,11 +58,13 @@ class ReadersTest {
   private final List<WrongReads> found = new ArrayList<>();
   private final List<TransferId> takenBack = new ArrayList<>();
   private final Map<String, Readers> readers = new HashMap<>();
+  private final Map<String, Suspicions> books = new HashMap<>();
   private RunSpec spec = Specs.of(BANK, 1, 500, 1, 1, 3);
   private World world;
   private MisreadStore store;
   private long sequence;
   private boolean sharded = true;
+  private boolean underLoad = true;
   private String feedOwner = "";
 
   /** What the nodes share, and each of them learns when it starts. */
@@ -64,6 +74,7 @@ class ReadersTest {
 
   private void start(long seed, CopyKind kind, boolean timestamps) {
     found.clear();
+    books.clear();
     world = new World(seed);
     store = new MisreadStore(world, BANK);
     store.kind = kind;
@@ -92,17 +103,41 @@ class ReadersTest {
             copy -> name.equals(feedOwner),
             time.withZone(ZoneOffset.UTC),
             () -> Optional.of(facts),
+            () -> underLoad,
+            new SuspicionBook(name, Suspicions.NONE, all -> saved(name, all)),
             new Readers.Listener() {
-              @Override
-              public void wrong(WrongReads reads) {
-                found.add(reads);
-              }
 
               @Override
               public void takenBack(TransferId transfer) {
                 takenBack.add(transfer);
               }
             }));
+  }
+
+  private void saved(String node, Suspicions all) {
+    books.put(node, all);
+    for (Suspicion one : all.open()) {
+      if (one.stage() instanceof Suspicion.Proven proven && !found.contains(proven.reads())) {
+        found.add(proven.reads());
+      }
+    }
+  }
+
+  /** Has the stand-in ask about the suspicions that are open on any node's disk. */
+  private void askAsTheNextLeader() {
+    SimNode node = world.node("worker-1");
+    FactKeeper.Shelf shelf = mock(FactKeeper.Shelf.class);
+    when(shelf.save(any())).thenReturn(CompletableFuture.completedFuture(true));
+    FactKeeper keeper =
+        new FactKeeper(
+            node,
+            new Setting(BANK, store.connect(node).copies(), false, true),
+            shelf,
+            time.withZone(ZoneOffset.UTC));
+    books.values().forEach(book -> keeper.learn(Facts.of(book)));
+    Inquiry.start(node, store.connect(node), keeper);
+    run(500);
+    saved("leader", keeper.facts().part(Suspicions.NONE));
   }
 
   private ReadCounts counts(String node) {
@@ -218,7 +253,9 @@ class ReadersTest {
         world.after(world.nanosBetween(0, 600), world.node(auditor)::kill);
       }
       run(200);
+
       strike(fault, seed % 3, 1000);
+      askAsTheNextLeader();
       assertThat(longest().reads()).isPositive();
     }
   }
@@ -441,6 +478,56 @@ class ReadersTest {
     strike("hidden", 2, 1000);
     run(1000);
     assertThat(counts("auditor-1").longestUnreadMillis()).isGreaterThanOrEqualTo(1100);
+  }
+
+  @Test
+  @KnownIssue(
+      value =
+          "a wrong read of a second is missed if every reader of its copy stands still meanwhile",
+      failsWith = "the hidden commit")
+  void aHiddenCommitIsCaughtThoughAllReadersStandStill() {
+    start(1, CopyKind.MEMBER, false);
+    for (String name : NODES) {
+      world.node(name).pause();
+      world.after(1100 * World.MILLISECOND, world.node(name)::resume);
+    }
+
+    strike("hidden", 2, 1000);
+
+    assertThat(found).as("the hidden commit").isNotEmpty();
+  }
+
+  @Test
+  void onlyAnswersUnderLoadCountTowardsAPass() {
+    underLoad = false;
+    start(1, CopyKind.MEMBER, false);
+    underLoad = true;
+    run(2000);
+    store.collectedBelow = Long.MAX_VALUE;
+    run(3000);
+    underLoad = false;
+    store.collectedBelow = 0;
+    run(3000);
+
+    assertThat(facts.areas())
+        .isNotEmpty()
+        .allSatisfy(area -> assertThat(area.loadedMillis()).isBetween(1900L, 2050L));
+  }
+
+  @Test
+  void aFailoverThatTakesBackWhatHistoryListedLeavesNoSuspicionOpen() {
+    start(1, CopyKind.MEMBER, false);
+    for (int failover = 0; failover < 20; failover++) {
+      run(300 + world.random().nextInt(50));
+      store.takeBack(store.newest() - 30);
+      transfer(40);
+    }
+    run(1000);
+    world.node("load").kill();
+    run(1000);
+
+    assertThat(books).isNotEmpty();
+    assertThat(books.values()).flatMap(Suspicions::open).isEmpty();
   }
 
   @Test

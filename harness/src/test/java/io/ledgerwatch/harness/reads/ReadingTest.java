@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
-import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.facts.Facts;
-import io.ledgerwatch.harness.facts.RunClock;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,54 +17,41 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ReadingTest {
-  private static AreaReading swept(String copy, long sweeps, long... times) {
-    AreaReading area = new AreaReading(copy, List.of(), 0, 0, sweeps, 0, 0, 0, 0);
+  private static AreaReading swept(String copy, long loadedMillis, long... times) {
+    AreaReading area = new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0, loadedMillis);
     for (long at : times) {
       area =
           area.merge(
               new AreaReading(
-                  copy, List.of(new AreaReading.Stretch(at, at)), 0, at, 0, 0, 0, 0, 0));
+                  copy, List.of(new AreaReading.Stretch(at, at, 0)), 0, at, 0, 0, 0, 0, 0, 0));
     }
     return area;
   }
 
   private static List<Reason> doubts(long loadMillis, AreaReading... areas) {
-    Facts facts =
-        Facts.of(
-            RunState.Phase.CLOSING,
-            new RunClock(
-                loadMillis,
-                Instant.EPOCH,
-                loadMillis,
-                0,
-                loadMillis,
-                0,
-                0,
-                List.of(),
-                List.of(),
-                null));
-    return new Reading(List.of(areas), 0).doubts(null, facts);
+    return Reading.owedFor(Duration.ofMillis(loadMillis))
+        .merge(new Reading(List.of(areas), 0, 0))
+        .doubts(null, Facts.NONE);
   }
 
   @Test
-  void theLongestTimeUnreadIsNeverLessThanThatOfAllRecordsTogether() {
+  void theLongestTimeUnreadIsThatOfAllRecordsTogether() {
     long[] sparse = LongStream.rangeClosed(0, 7).map(i -> i * 10_000).toArray();
     long[] dense = LongStream.rangeClosed(0, 700).map(i -> i * 100).toArray();
     assertThat(swept("a", 0, sparse).merge(swept("a", 0, dense)).longestUnreadMillis(0))
-        .isBetween(100L, 10_000L);
+        .isEqualTo(100);
   }
 
   @Test
-  void aPassNeedsFiveSweepsOfEveryAreaAndOneForEachTwoSecondsOfLoad() {
+  void aPassNeedsEveryAreaToHaveAnsweredForAQuarterOfThePlannedLoad() {
     assertThat(doubts(1000))
         .extracting(Reason::code)
         .containsExactly(ReasonCode.TOO_LITTLE_READING);
-    assertThat(doubts(1000, swept("a", 5), swept("b", 5))).isEmpty();
-    assertThat(doubts(1000, swept("a", 500), swept("b", 4)))
+    assertThat(doubts(60_000, swept("a", 15_000), swept("b", 15_000))).isEmpty();
+    assertThat(doubts(60_000, swept("a", 60_000), swept("b", 14_999)))
         .extracting(Reason::text)
-        .containsExactly("A partition of b answered 4 reads of single rows, and a pass needs 5.");
-    assertThat(doubts(60_000, swept("a", 30))).isEmpty();
-    assertThat(doubts(60_000, swept("a", 29))).hasSize(1);
+        .containsExactly(
+            "Under load, a partition of b answered reads of single rows for 14,999 ms, and a pass needs 15,000.");
   }
 
   @Test
@@ -79,7 +65,7 @@ class ReadingTest {
   @Test
   void theTimeBeforeTheFirstSweepAndAfterTheLastCounts() {
     assertThat(swept("a", 0, 900, 940).longestUnreadMillis(200)).isEqualTo(700);
-    AreaReading asking = new AreaReading("a", List.of(), 0, 3000, 0, 0, 0, 0, 0);
+    AreaReading asking = new AreaReading("a", List.of(), 0, 3000, 0, 0, 0, 0, 0, 0);
     assertThat(swept("a", 0, 900, 940).merge(asking).longestUnreadMillis(200)).isEqualTo(2060);
   }
 
@@ -111,7 +97,7 @@ class ReadingTest {
   @Test
   void aChangeThatWasNoticedAndNeverJudgedIsCountedWhereverItWasDropped() {
     Reading reading =
-        new Reading(List.of(new AreaReading("a", List.of(), 0, 0, 0, 0, 2, 10, 0)), 0);
+        new Reading(List.of(new AreaReading("a", List.of(), 0, 0, 0, 0, 2, 10, 0, 0)), 0, 0);
     assertThat(reading.merge(reading.judging(7)).counts(Instant.EPOCH).notJudged())
         .isEqualTo(2 + 3);
   }

@@ -2,51 +2,70 @@ package io.ledgerwatch.harness.reads;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.WrongReads.How;
+import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.World;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A row has looked wrong for half a minute, so it is asked about only every two seconds. */
+/** A copy gives no balance for its first accounts, until it is mended. */
 class SuspectsTest {
-  private static final WrongReads.Row READ =
-      new WrongReads.Row(WrongReads.How.HISTORY, 1, 5, "1", "2");
-
   private final World world = new World(1);
-  private final List<WrongReads> found = new ArrayList<>();
-  private final Suspects suspects = new Suspects("a", world.start("auditor"), found::add, () -> {});
-  private Suspects.Answer answer = Suspects.Open.STILL_WRONG;
-  private long askedAt;
+  private final MisreadStore store = new MisreadStore(world, new Bank(1, 100, 10_000, 0, 5));
+  private final MemoryBook book = new MemoryBook();
+  private final SimNode node = world.start("auditor");
+  private final Suspects suspects =
+      new Suspects(
+          "primary",
+          new CopyCalls(store.connect(node), "primary"),
+          1,
+          node,
+          book.open("auditor"),
+          () -> {});
 
   SuspectsTest() {
-    suspects.suspect(
-        READ,
-        () -> {
-          askedAt = world.nowNanos();
-          return CompletableFuture.completedFuture(answer);
-        });
-    world.runUntil(() -> askedAt > 32_000 * World.MILLISECOND, Duration.ofMinutes(1));
+    store.misread = (copy, key, asked) -> 0;
   }
 
   @Test
-  void theLastCallAsksAgainAtOnce() {
-    answer = new Suspects.Contradicted(READ);
-    CompletableFuture<Boolean> settled = suspects.settle();
-    world.run(Duration.ofMillis(100));
+  void aReadIsSavedBeforeTheStoreHasAnsweredAnything() {
+    suspect(1);
 
-    assertThat(settled).isCompletedWithValue(true);
-    assertThat(found).hasSize(1);
+    assertThat(book.saved().doubts(null, Facts.NONE))
+        .extracting(Reason::code)
+        .containsExactly(ReasonCode.UNSETTLED_READ);
   }
 
   @Test
-  void itGivesUpBeforeTheLeaderDoes() {
-    CompletableFuture<Boolean> settled = suspects.settle();
-    world.run(Duration.ofSeconds(3));
+  void itIsAskedAboutHoweverLongItStaysWrong() {
+    suspect(1);
+    world.run(Duration.ofMinutes(5));
+    assertThat(book.saved().open()).hasSize(1);
+    assertThat(book.proven()).isEmpty();
 
-    assertThat(settled).isCompletedWithValue(false);
-    assertThat(found).isEmpty();
+    store.misread = MisreadStore.NONE;
+    world.run(Duration.ofMillis(1100));
+
+    assertThat(book.proven()).hasSize(1);
+  }
+
+  @Test
+  void readsThatThereIsNoRoomToAskAboutLeaveOneSuspicionThatNeverEnds() {
+    IntStream.range(0, 50).forEach(this::suspect);
+
+    assertThat(book.saved().open())
+        .hasSize(9)
+        .filteredOn(one -> one.stage() instanceof Question.Unanswerable)
+        .hasSize(1);
+  }
+
+  private void suspect(int account) {
+    suspects.suspect(new Question.NoBalance(new Row(How.LATER_READ, account, 1, null, null), 0));
   }
 }

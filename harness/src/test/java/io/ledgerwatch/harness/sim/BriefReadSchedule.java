@@ -74,7 +74,7 @@ final class BriefReadSchedule extends RunSchedule {
     }
     SimNode own = world.start(node);
     QuorumLog log = new QuorumLog(spec, own, own);
-    Workers workers = new Workers(spec, node, own, connect(own), log, replyDisk(node));
+    Workers workers = new Workers(spec, node, own, connect(own), log, replyDisk(node), book(own));
     bootLeadership(
         own,
         new Load() {

@@ -4,7 +4,6 @@ import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,10 +27,6 @@ class LastingReadFaultSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value =
-          "with no past to read, balances that run ahead of a copy's slots and heartbeat are not noticed",
-      failsWith = "(?s)RIGHT_FINDING: not .wrong-read.*verdict=PASS")
   void oldRowsBesideNewOnesAreNoticedWithNoOldReads() {
     Schedules.requireStillHold(
         Schedules.withModes(

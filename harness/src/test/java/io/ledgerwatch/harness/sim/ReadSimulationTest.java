@@ -42,7 +42,7 @@ class ReadSimulationTest {
   }
 
   @Test
-  void aCopyThatWasDownForTheWholeLoadMakesUpItsReadingAtTheClose() {
+  void loadGoesOnUntilACopyThatWasDownForAllOfItHasBeenRead() {
     assertThat(Schedules.requireAllHold(3, Absent::new)).containsKey("made up");
   }
 
@@ -196,7 +196,8 @@ class ReadSimulationTest {
 
     @Override
     void judge(RunState report) {
-      requireInconclusive(report, ReasonCode.TOO_LITTLE_READING, COPY + " answered 0 reads");
+      requireInconclusive(
+          report, ReasonCode.TOO_LITTLE_READING, COPY + " answered reads of single rows for 0 ms");
     }
   }
 
@@ -218,6 +219,11 @@ class ReadSimulationTest {
           beyond >= 0 && beyond < 500 && report.reads().longestUnreadCopy().equals(COPY),
           Broken.Invariant.RIGHT_FINDING,
           "unread: " + report.reads(),
+          report);
+      require(
+          report.loadMillis() > 2 * Specs.LOAD.toMillis(),
+          Broken.Invariant.PASS_EARNED,
+          "it was not read under load",
           report);
       world.mark("made up");
     }

@@ -67,6 +67,7 @@ abstract class RunSchedule extends Schedule {
 
   private final Map<String, AuditorNode> members = new TreeMap<>();
   private final Map<String, Saved> shelves = new HashMap<>();
+  private final Map<String, SimChanges> changeFiles = new HashMap<>();
   private final Set<String> forgotten = new HashSet<>();
   private final List<Cue> cues = new ArrayList<>();
   private final InstantSource time = () -> Instant.EPOCH.plusNanos(wallNanos());
@@ -105,6 +106,10 @@ abstract class RunSchedule extends Schedule {
 
   final Optional<Saved> shelf(String node) {
     return Optional.ofNullable(shelves.get(node));
+  }
+
+  final SimChanges changeFile(String node) {
+    return changeFiles.computeIfAbsent(node, any -> new SimChanges());
   }
 
   /** Replaces the facts on a node's disk; with null, by none. */
@@ -241,7 +246,7 @@ abstract class RunSchedule extends Schedule {
   @Override
   final void bootLeadership(SimNode node, Load load) {
     if (load != null) {
-      new WorkerLink(spec, node, node, load);
+      new WorkerLink(spec, node, node, load, book(node));
     }
     if (Roster.of(spec).all().contains(node.self())) {
       Store store = connect(node);
@@ -252,6 +257,8 @@ abstract class RunSchedule extends Schedule {
               store,
               log,
               new Shelf(node),
+              book(node),
+              changeFile(node.self()),
               node,
               Runnable::run,
               node.otherThread(),
@@ -269,6 +276,7 @@ abstract class RunSchedule extends Schedule {
   public final void forget(String node) {
     super.forget(node);
     shelves.remove(node);
+    changeFiles.remove(node);
     forgotten.add(node);
   }
 

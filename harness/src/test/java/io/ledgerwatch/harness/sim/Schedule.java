@@ -5,6 +5,9 @@ import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.node.LogNode;
 import io.ledgerwatch.harness.log.writer.QuorumLog;
+import io.ledgerwatch.harness.reads.MemoryBook;
+import io.ledgerwatch.harness.reads.ReadDoubt;
+import io.ledgerwatch.harness.reads.SuspicionBook;
 import io.ledgerwatch.harness.worker.Load;
 import io.ledgerwatch.harness.worker.Workers;
 import java.time.Duration;
@@ -21,6 +24,8 @@ abstract class Schedule implements Faults.Machines {
   final Faults faults;
   private final Map<String, SimDisk> disks = new HashMap<>();
   private final Map<String, SimReplyDisk> replyDisks = new HashMap<>();
+  private final Map<String, MemoryBook> bookFiles = new HashMap<>();
+  private final Map<SimNode, SuspicionBook> books = new HashMap<>();
 
   Schedule(long seed, boolean beyondTolerance) {
     this(seed, beyondTolerance, UnaryOperator.identity());
@@ -78,13 +83,22 @@ abstract class Schedule implements Faults.Machines {
     } else if (spec.workerNodes().contains(name)) {
       SimReplyDisk replies = replyDisk(name);
       Workers workers =
-          new Workers(spec, name, node, connect(node), new QuorumLog(spec, node, node), replies);
+          new Workers(
+              spec,
+              name,
+              node,
+              connect(node),
+              new QuorumLog(spec, node, node),
+              replies,
+              book(node));
       node.every(
           Duration.ofMillis(200),
           () -> {
-            Load.Status status = workers.status();
-            status.wrongReads().forEach(this::accused);
-            status.readDoubts().forEach(doubt -> world.mark("doubted"));
+            bookFile(name).proven().forEach(this::accused);
+            if (book(node).all().open().stream()
+                .anyMatch(one -> one.stage() instanceof ReadDoubt)) {
+              world.mark("doubted");
+            }
           });
       load = workers;
     }
@@ -95,8 +109,19 @@ abstract class Schedule implements Faults.Machines {
     return replyDisks.computeIfAbsent(node, any -> new SimReplyDisk());
   }
 
+  /** The book of suspicions of this process of a node. */
+  final SuspicionBook book(SimNode node) {
+    String origin = node.self() + " " + books.size();
+    return books.computeIfAbsent(node, any -> bookFile(node.self()).open(origin));
+  }
+
+  final MemoryBook bookFile(String node) {
+    return bookFiles.computeIfAbsent(node, any -> new MemoryBook());
+  }
+
   @Override
   public void forget(String node) {
+    bookFiles.remove(node);
     if (replyDisks.remove(node) != null) {
       world.mark("replies lost");
     }

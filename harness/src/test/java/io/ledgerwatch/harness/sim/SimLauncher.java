@@ -11,6 +11,7 @@ import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.log.disk.LogMarks;
 import io.ledgerwatch.harness.log.writer.Courier;
+import io.ledgerwatch.harness.reads.Suspicions;
 import io.ledgerwatch.harness.worker.ReplyBook;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -53,7 +54,9 @@ final class SimLauncher {
     this.isDown = isDown;
     SimNode node = run.world.start(name);
     observer = new RunObserver(run.spec, node, name.equals(FIRST), node::nanoTime);
-    hearing = new Hearing(new Courier(run.spec, node, node), observer, own, this::testimony);
+    hearing =
+        new Hearing(
+            new Courier(run.spec, node, node), observer, own, this::testimony, run::changeFile);
     node.every(period, this::poll);
   }
 
@@ -73,6 +76,7 @@ final class SimLauncher {
     Specs.nodes(run.spec).stream()
         .flatMap(node -> run.shelf(node).stream())
         .forEach(observer::recall);
+    readSuspicions();
     return observer
         .hear(
             () -> Specs.nodes(run.spec).stream().flatMap(node -> testimony(node).stream()).toList())
@@ -83,6 +87,7 @@ final class SimLauncher {
   private void poll() {
     if (!polling) {
       polling = true;
+      readSuspicions();
       if (!deeds.equals(Deeds.NONE)) {
         observer.learn(Facts.of(deeds));
       }
@@ -98,6 +103,14 @@ final class SimLauncher {
       hearing.speakFor(
           own.stream().filter(isDown).collect(Collectors.toSet()), known.saved().facts());
     }
+  }
+
+  private void readSuspicions() {
+    own.stream()
+        .map(node -> run.bookFile(node).saved())
+        .filter(saved -> !saved.equals(Suspicions.NONE))
+        .map(Facts::of)
+        .forEach(observer::learn);
   }
 
   private List<Testimony> testimony(String node) {

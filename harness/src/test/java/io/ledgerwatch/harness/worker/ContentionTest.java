@@ -9,6 +9,7 @@ import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.reads.MemoryBook;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.SimReplyDisk;
 import io.ledgerwatch.harness.sim.SimStore;
@@ -75,7 +76,14 @@ class ContentionTest {
       MemoryLog log = new MemoryLog(node);
       logs.add(log);
       Workers workers =
-          new Workers(spec, name, node, slow(node, commitMillis), log, new SimReplyDisk());
+          new Workers(
+              spec,
+              name,
+              node,
+              slow(node, commitMillis),
+              log,
+              new SimReplyDisk(),
+              new MemoryBook().open(name));
       node.every(
           Duration.ofMillis(200),
           () -> workers.direct(new Load.Order(Load.Mode.RUN, (double) rate / nodes)));

@@ -11,6 +11,7 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.StreamWriter.State;
+import io.ledgerwatch.harness.reads.MemoryBook;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.SimReplyDisk;
 import io.ledgerwatch.harness.sim.SimStore;
@@ -50,7 +51,15 @@ class HandInTest {
   private void start(ReplyDisk on) {
     SimNode node = world.start("worker-1");
     log = new MemoryLog(node);
-    workers = new Workers(SPEC, "worker-1", node, store.connect(node), log, on);
+    workers =
+        new Workers(
+            SPEC,
+            "worker-1",
+            node,
+            store.connect(node),
+            log,
+            on,
+            new MemoryBook().open("worker-1"));
   }
 
   private void order(Mode mode, int seconds) {

@@ -10,6 +10,7 @@ import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.reads.MemoryBook;
 import io.ledgerwatch.harness.reads.MisreadStore;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.SimReplyDisk;
@@ -29,13 +30,20 @@ class WorkerReadsTest {
 
   private final World world = new World(1);
   private final MisreadStore store = new MisreadStore(world, BANK);
+  private final MemoryBook book = new MemoryBook();
   private Workers workers;
 
   private void start() {
     SimNode node = world.start("worker-1");
     workers =
         new Workers(
-            SPEC, "worker-1", node, store.connect(node), new MemoryLog(node), new SimReplyDisk());
+            SPEC,
+            "worker-1",
+            node,
+            store.connect(node),
+            new MemoryLog(node),
+            new SimReplyDisk(),
+            book.open("worker-1"));
     node.every(
         Duration.ofMillis(200), () -> workers.direct(new Load.Order(Load.Mode.RUN, SPEC.rate())));
     run(1000);
@@ -60,9 +68,9 @@ class WorkerReadsTest {
   }
 
   private void assertFound(How how, String copy) {
-    assertThat(workers.status().wrongReads()).isNotEmpty().allMatch(WrongReads::holds);
-    assertThat(workers.status().wrongReads()).extracting(WrongReads::copy).containsOnly(copy);
-    assertThat(workers.status().wrongReads())
+    assertThat(book.proven()).isNotEmpty().allMatch(WrongReads::holds);
+    assertThat(book.proven()).extracting(WrongReads::copy).containsOnly(copy);
+    assertThat(book.proven())
         .flatMap(WrongReads::rows)
         .extracting(WrongReads.Row::how)
         .containsOnly(how);
@@ -85,7 +93,7 @@ class WorkerReadsTest {
     beStale(1, 500);
     store.namesSources = false;
     beStale(1, 500);
-    assertThat(workers.status().wrongReads()).isEmpty();
+    assertThat(book.proven()).isEmpty();
     assertThat(workers.status().readsNotJudged()).isPositive();
   }
 
@@ -94,7 +102,7 @@ class WorkerReadsTest {
     start();
     store.commit(Collections.singletonMap(new Intents(BANK).accountOfRank(0), null));
     run(2000);
-    assertThat(workers.status().wrongReads()).isEmpty();
+    assertThat(book.proven()).isEmpty();
   }
 
   @Test
@@ -151,14 +159,14 @@ class WorkerReadsTest {
     store.collectedBelow = 0;
     misreadReplica((copy, key, asked) -> asked - 3000, 1000);
     misreadReplica(MisreadStore.NONE, 1000);
-    assertThat(workers.status().wrongReads()).isEmpty();
+    assertThat(book.proven()).isEmpty();
   }
 
   @Test
   void aStaleReadIsLegalWithoutThePromise() {
     start();
     beStale(store.newest(), 3000);
-    assertThat(workers.status().wrongReads()).isEmpty();
+    assertThat(book.proven()).isEmpty();
   }
 
   @Test
@@ -166,7 +174,7 @@ class WorkerReadsTest {
     store.promises.add(Promise.FRESH_READS);
     start();
     run(2000);
-    assertThat(workers.status().wrongReads()).isEmpty();
+    assertThat(book.proven()).isEmpty();
     beStale(store.newest(), 100);
     assertFound(How.ACKNOWLEDGEMENT, "primary");
   }

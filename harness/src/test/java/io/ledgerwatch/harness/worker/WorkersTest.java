@@ -13,6 +13,7 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.StreamWriter.State;
+import io.ledgerwatch.harness.reads.MemoryBook;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.SimReplyDisk;
 import io.ledgerwatch.harness.sim.SimStore;
@@ -42,13 +43,14 @@ class WorkersTest {
   private final SimNode node = world.start("worker-1");
   private final SimStore store = new SimStore(world);
   private final MemoryLog log = new MemoryLog(node);
+  private final MemoryBook book = new MemoryBook();
   private Workers workers;
   private long rate;
   private int batches;
 
   @AfterEach
   void noReadWasCalledWrong() {
-    assertThat(workers.status().wrongReads()).isEmpty();
+    assertThat(book.proven()).isEmpty();
   }
 
   private void start(Bank bank, long perSecond) {
@@ -67,7 +69,13 @@ class WorkersTest {
         });
     workers =
         new Workers(
-            spec, "worker-1", node, wrapper.apply(store.connect(node)), log, new SimReplyDisk());
+            spec,
+            "worker-1",
+            node,
+            wrapper.apply(store.connect(node)),
+            log,
+            new SimReplyDisk(),
+            book.open("worker-1"));
     order(Mode.PAUSE, 1);
   }
 

@@ -315,7 +315,7 @@ public final class SimCopy {
         .toArray();
   }
 
-  Changes changes(KeyRange range, long after, long through) {
+  public Changes changes(KeyRange range, long after, long through) {
     Changes page = new Changes(16);
     for (List<Cell> cells :
         history.subMap(Math.min(after, through), false, through, true).values()) {

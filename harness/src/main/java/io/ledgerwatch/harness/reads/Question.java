@@ -1,0 +1,211 @@
+package io.ledgerwatch.harness.reads;
+
+import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.api.Values;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.WrongReads.How;
+import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.harness.reads.Answer.Contradicted;
+import io.ledgerwatch.harness.reads.Answer.ForTheAudit;
+import io.ledgerwatch.harness.reads.Answer.Plain;
+import io.ledgerwatch.harness.reads.Answer.StillWrong;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What to ask the store about a read that looked wrong. A damaged row looks the same at first, so
+ * only the store's other answers tell which it was. Questions are plain data, so any node can ask
+ * one, and as often as it takes.
+ */
+public sealed interface Question extends Suspicion.Stage
+    permits HistoryQuestion,
+        Question.NoBalance,
+        Question.GoneBack,
+        Question.NotFresh,
+        Question.OutOfOrder,
+        Question.SamePosition,
+        Question.NextHeartbeat,
+        Question.Unanswerable,
+        Question.UnlessRestarted,
+        Question.UnlessCrashed {
+  /** A future that fails means "ask again". */
+  CompletableFuture<Answer> ask(CopyCalls copy);
+
+  /**
+   * An account had no possible balance. If a commit spoiled it, it stays so: no transfer writes
+   * over it.
+   *
+   * @param notBefore the lowest position at which a balance contradicts the read
+   */
+  record NoBalance(Row read, long notBefore) implements Question {
+    @Override
+    public CompletableFuture<Answer> ask(CopyCalls copy) {
+      return copy.readNow(new long[] {read.key()})
+          .thenApply(
+              now ->
+                  now.version() >= notBefore
+                          && CopyCalls.isBalance(now.values(), 0)
+                          && !Objects.equals(Text.of(now.values(), 0), read.got())
+                      ? Contradicted.by(read, now.values(), 0)
+                      : new StillWrong(this));
+    }
+  }
+
+  /**
+   * A copy took a heartbeat back. If it never shows it again it has lost it, as the audit finds.
+   */
+  record GoneBack(Row read, Heartbeat shown) implements Question {
+    @Override
+    public CompletableFuture<Answer> ask(CopyCalls copy) {
+      return copy.heartbeat()
+          .thenApply(now -> now.lacks(shown) ? new StillWrong(this) : new Contradicted(read));
+    }
+  }
+
+  /** A read that was promised to be fresh lacked a write of the transfer with this receipt. */
+  record NotFresh(Row read, ReadDoubt.Slot receipt) implements Question {
+    @Override
+    public CompletableFuture<Answer> ask(CopyCalls copy) {
+      return copy.store()
+          .readLatest(new long[] {receipt.key(), read.key()})
+          .thenApply(
+              now ->
+                  Receipt.reached(Receipt.read(now.values(), 0)) >= receipt.reached()
+                          && !Objects.equals(Text.of(now.values(), 1), read.got())
+                      ? Contradicted.by(read, now.values(), 1)
+                      : new StillWrong(this));
+    }
+  }
+
+  /**
+   * A slot had not reached a commit that the copy had to show. If the copy skipped that commit it
+   * never shows, though a later one may use the slot; only the audit can tell that case apart.
+   */
+  record OutOfOrder(Row read, long reached, Heartbeat since, Heartbeat until) implements Question {
+    @Override
+    public CompletableFuture<Answer> ask(CopyCalls copy) {
+      return copy.readNow(new long[] {read.key()})
+          .thenApply(now -> judge(copy.copy(), now.values()));
+    }
+
+    private Answer judge(String copy, Values slot) {
+      long now = Receipt.reached(Receipt.read(slot, 0));
+      if (now <= reached) {
+        return now == reached ? Contradicted.by(read, slot, 0) : new StillWrong(this);
+      }
+      Row row =
+          new Row(How.ORDER_AND_AUDIT, read.key(), read.position(), read.got(), Text.of(slot, 0));
+      return new ForTheAudit(new ReadDoubt(WrongReads.one(copy, row), since, until, null, false));
+    }
+  }
+
+  /** A read lacked a leg. Does the copy show that leg if it is asked again at the same position? */
+  record SamePosition(Row read) implements Question {
+    @Override
+    public CompletableFuture<Answer> ask(CopyCalls copy) {
+      return copy.read(read.position(), new long[] {read.key()})
+          .<Answer>thenApply(
+              again ->
+                  Objects.equals(Text.of(again.values(), 0), read.right())
+                      ? new Contradicted(read)
+                      : Plain.STORED)
+          .exceptionallyCompose(
+              failure ->
+                  CopyCalls.isCollected(failure)
+                      ? askTooLate(copy)
+                      : CompletableFuture.failedFuture(failure));
+    }
+
+    /**
+     * A balance other than the leg's shows that another transfer came, which may have undone it.
+     */
+    private CompletableFuture<Answer> askTooLate(CopyCalls copy) {
+      return copy.readNow(new long[] {read.key()})
+          .thenApply(
+              now ->
+                  Objects.equals(Text.of(now.values(), 0), read.right())
+                      ? Plain.NONE_YET
+                      : Plain.EXCUSED);
+    }
+  }
+
+  /**
+   * Gives a doubt to the audit once the copy shows a heartbeat of at least this ordinal, which then
+   * becomes the doubt's {@code until}.
+   */
+  record NextHeartbeat(ReadDoubt doubt, long ordinal) implements Question {
+    @Override
+    public Row read() {
+      return doubt.read();
+    }
+
+    @Override
+    public CompletableFuture<Answer> ask(CopyCalls copy) {
+      return copy.heartbeat()
+          .thenApply(
+              now ->
+                  now.ordinal() < ordinal ? Plain.NONE_YET : new ForTheAudit(doubt.endingAt(now)));
+    }
+  }
+
+  /** What would clear the read or prove it wrong is no longer known. */
+  record Unanswerable(Row read) implements Question {
+    @Override
+    public CompletableFuture<Answer> ask(CopyCalls copy) {
+      return CompletableFuture.completedFuture(Plain.NONE_YET);
+    }
+  }
+
+  /** Any restart or failover since the copy was in this state, before the read, explains it. */
+  record UnlessRestarted(CopyState before, Question question) implements Question {
+    @Override
+    public Row read() {
+      return question.read();
+    }
+
+    @Override
+    public CompletableFuture<Answer> ask(CopyCalls copy) {
+      return question
+          .ask(copy)
+          .thenCompose(
+              answer -> copy.state().thenApply(now -> isSame(now) ? answer : Plain.EXCUSED));
+    }
+
+    private boolean isSame(CopyState now) {
+      return (before.life().isEmpty() || now.life().equals(before.life()))
+          && now.tail().equals(before.tail());
+    }
+  }
+
+  /**
+   * Only commits that the copy has lost since it was in this state explain the read. A restart that
+   * lost none explains nothing, but the copy's answers after it prove nothing either.
+   */
+  record UnlessCrashed(CopyState before, Question question) implements Question {
+    @Override
+    public Row read() {
+      return question.read();
+    }
+
+    @Override
+    public CompletableFuture<Answer> ask(CopyCalls copy) {
+      return question
+          .ask(copy)
+          .thenCompose(answer -> copy.state().thenApply(now -> judge(answer, now)));
+    }
+
+    private Answer judge(Answer answer, CopyState now) {
+      if (now.life().equals(before.life())) {
+        return answer;
+      }
+      boolean keptAll =
+          !now.tail().isEmpty()
+              && now.tail().equals(before.tail())
+              && now.history().equals(before.history());
+      return keptAll ? Plain.NONE_YET : Plain.EXCUSED;
+    }
+  }
+}
