@@ -95,7 +95,9 @@ final class LossCount {
     if (loss == null || first == null || !isLost(TransferId.of(first))) {
       return found;
     }
-    boolean same = loss.position() == found.position;
+    boolean same =
+        loss.position() == found.position
+            && (found.position > 0 || mayBeFirst(first, found.totals));
     boolean stillTheStart =
         loss.knowsItsStart()
             && loss.fork() != null
@@ -104,6 +106,14 @@ final class LossCount {
     return same || stillTheStart
         ? new Found(first, loss.position(), found.startKnown || stillTheStart, found.totals)
         : found;
+  }
+
+  /** With no positions, only the first lost transfer of its stream can be the first of all. */
+  static boolean mayBeFirst(Transfer lost, Ledger.Loss totals) {
+    return totals.first().stream()
+        .filter(one -> one.stream() == lost.stream())
+        .findFirst()
+        .equals(Optional.of(lost));
   }
 
   /** A settlement has a position only if reads say when a row was written, as MongoDB's do not. */

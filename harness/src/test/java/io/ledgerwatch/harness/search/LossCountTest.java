@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.LostAmounts;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
@@ -38,5 +39,14 @@ class LossCountTest {
   void whatAnyHasAndWhatAllHave() {
     assertThat(LossCount.keptBy(1, members, 2).get(1L)).containsExactly(3, 4);
     assertThat(LossCount.keptBy(3, members, 2).get(1L)).containsExactly(1, 2);
+  }
+
+  @Test
+  void withNoPositionsAStreamsLatestLostTransferIsNotItsFirst() {
+    Transfer early = new Transfer(1, 3, 0, 1, 5, Outcome.COMMITTED, 0, false);
+    Transfer late = new Transfer(1, 40, 0, 1, 5, Outcome.COMMITTED, 0, false);
+    Ledger.Loss totals = new Ledger.Loss(38, 190, List.of(early, late), 0, true);
+    assertThat(LossCount.mayBeFirst(early, totals)).isTrue();
+    assertThat(LossCount.mayBeFirst(late, totals)).isFalse();
   }
 }
