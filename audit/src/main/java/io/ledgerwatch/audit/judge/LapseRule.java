@@ -105,7 +105,15 @@ final class LapseRule {
     // A transfer that those members lack too is one that the store has lost besides.
     return exhibit.showsALoss()
         && (lapsed.containsAll(anomaly.copies())
-            || !lapsed.stream().allMatch(copy -> isSeenOn(anomaly, copy)));
+            || !lapsed.stream()
+                .allMatch(copy -> isSeenOn(anomaly, copy) || lacksAtTheClose(exhibit, copy)));
+  }
+
+  /** Such a member shows no more heartbeats, but once the log is closed no reply can be newer. */
+  private static boolean lacksAtTheClose(Exhibit exhibit, String copy) {
+    return exhibit instanceof Exhibit.Loss loss
+        && loss.lost().exact()
+        && LossRule.readWithoutTheFirst(loss).contains(copy);
   }
 
   private static boolean isSeenOn(Anomaly loss, String copy) {

@@ -118,6 +118,13 @@ final class LossRule {
                 : entry);
   }
 
+  /** The copies whose slots did not have a loss's first transfer, be they behind or not. */
+  static List<String> readWithoutTheFirst(Exhibit.Loss loss) {
+    return Stream.ofNullable(loss.first())
+        .flatMap(first -> copies(loss.slots(), slot -> !holds(slot, first)).stream())
+        .toList();
+  }
+
   private static boolean hadIt(Exhibit exhibit, Anomaly loss) {
     return exhibit instanceof Exhibit.Placement placement
         && placement.id().equals(TransferId.of(loss.transfers().get(0)))

@@ -178,6 +178,35 @@ class LapseRuleTest {
         .containsExactly("lost-history-51-c", "lost-history-95-a-b-c");
   }
 
+  @Test
+  void soItIsIfThatMemberShowsNoMoreHeartbeatsAndLacksItAtTheClose() {
+    assertThat(besideALossOfTheOthers(null, true))
+        .containsExactly("lost-history-51-c", "lost-history-95-a-b");
+    assertThat(besideALossOfTheOthers(null, false)).containsExactly("lost-history-51-c");
+    assertThat(besideALossOfTheOthers("0 7 8 5", true)).containsExactly("lost-history-51-c");
+  }
+
+  @Test
+  void aMarkerThatTheOthersLackMayBeItsOwn() {
+    Exhibit marker =
+        new Exhibit.Unkept(Court.MARKER, 3, 91, 99, List.of(new Exhibit.Slot("a", true, "2")));
+    assertThat(findings(marker, lapse(51, 60, KEPT, true)))
+        .extracting(Finding::id)
+        .containsExactly("lost-history-51-c");
+  }
+
+  private static Stream<String> besideALossOfTheOthers(String itsSlot, boolean exact) {
+    Exhibit.Loss loss =
+        ((Exhibit.Loss) loss(95, ""))
+            .seenIn(
+                List.of(
+                    new Exhibit.Slot("a", true, null),
+                    new Exhibit.Slot("b", true, null),
+                    new Exhibit.Slot("c", false, itsSlot)));
+    return findings(exact ? loss : loss.inexact(), lapse(51, 60, KEPT, true)).stream()
+        .map(Finding::id);
+  }
+
   private static Exhibit lapse(long at, long passed, Map<String, Long> reached, boolean whole) {
     return lapse(at, passed, reached, whole, false);
   }
