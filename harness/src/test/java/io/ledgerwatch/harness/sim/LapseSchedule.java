@@ -112,7 +112,20 @@ final class LapseSchedule extends RunSchedule {
             + (named == null ? " with bounds" : entry.firstProven() ? " proven" : " named"));
     if (unseen && !entry.kind().equals(Kind.LOST_HISTORY.label())) {
       // For all that the audit knows, it has skipped commits or left the others.
-      require(entry.goodThrough() < first, Invariant.RIGHT_FINDING, "it lost " + first, report);
+      boolean skipped = entry.kind().equals(Kind.MISSING_COMMIT.label());
+      require(
+          skipped || entry.kind().equals(Kind.SPLIT_BRAIN.label()),
+          Invariant.RIGHT_FINDING,
+          "no kind that a loss can look like",
+          report);
+      boolean byMembers = named != null && (skipped || cluster.isNumbered(MEMBER));
+      require(
+          entry.goodThrough() < first
+              && backup < entry.badAt()
+              && (!byMembers || (backup < named && named <= first)),
+          Invariant.RIGHT_FINDING,
+          "it lost " + first,
+          report);
       require(
           entry.summary().contains("or was lost again before it was read"),
           Invariant.RIGHT_FINDING,

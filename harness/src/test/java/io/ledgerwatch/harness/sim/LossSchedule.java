@@ -127,12 +127,23 @@ class LossSchedule extends RunSchedule {
     Long named = entry.firstBadCommit();
     world.mark(named == null ? "loss bounded" : "loss named");
     if (named == null) {
-      return (modes.contains(Mode.OWN_POSITIONS) || !entry.lost().exact())
+      return (modes.contains(Mode.OWN_POSITIONS) || (mayLackRecords() && !entry.lost().exact()))
           && entry.goodThrough() < first.version()
           && lost.get(0).version() <= entry.badAt();
     }
+    boolean isTheStart =
+        lost.stream()
+            .noneMatch(one -> one.isTransfer() && isVouchedFor(one) && one.version() < named);
     return named <= first.version()
+        && entry.goodThrough() < named
+        && named <= entry.badAt()
+        && (isTheStart || !entry.firstProven())
         && lost.stream().anyMatch(one -> one.isTransfer() && one.version() == named);
+  }
+
+  /** Whether the schedule has kept some replies from the log's count. */
+  private boolean mayLackRecords() {
+    return troubled || shortLog || hasLostReplies();
   }
 
   private boolean counts(Finding.Lost said, List<Commit> least, List<Commit> most) {
@@ -142,7 +153,7 @@ class LossSchedule extends RunSchedule {
     world.mark(said.exact() ? "loss counted exactly" : "loss counted in part");
     return said.exact()
         ? said.transfers() >= least.size() && said.amount() >= amount(least)
-        : troubled || shortLog || hasLostReplies();
+        : mayLackRecords();
   }
 
   private static long amount(List<Commit> commits) {

@@ -5,6 +5,7 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,8 +15,45 @@ class UnlistedHeartbeatSimulationTest {
     Schedules.requireAllHold(6, Schedules.withModes(Unlisted::new, Mode.NO_OLD_READS));
   }
 
-  private static final class Unlisted extends RunSchedule {
-    private final Outcast outcast = new Outcast(cluster, "replica-2");
+  @Test
+  @KnownIssue(
+      value = "once that member has left, every copy seems to have lost the heartbeat",
+      failsWith = "(?s)a sound copy is blamed.*lost-history-[0-9]+-primary-replica-1")
+  void theOthersAreNotBlamedIfItLeavesUnseen() {
+    Schedules.requireStillHold(Schedules.withModes(Leaves::new, Mode.NO_OLD_READS), 1);
+  }
+
+  private static final class Leaves extends Unlisted {
+    Leaves(long seed) {
+      super(seed);
+    }
+
+    @Override
+    void plan() {
+      super.plan();
+      leaveAfterTheHeartbeat();
+    }
+
+    private void leaveAfterTheHeartbeat() {
+      if (outcast.ownCommits().isEmpty()) {
+        world.after(10 * World.MILLISECOND, this::leaveAfterTheHeartbeat);
+      } else {
+        cluster.copy("replica-2").goDown(Long.MAX_VALUE / 4);
+      }
+    }
+
+    @Override
+    void judge(RunState report) {
+      require(
+          report.findings().stream().noneMatch(one -> one.copies().contains("primary")),
+          Invariant.RIGHT_FINDING,
+          "a sound copy is blamed",
+          report);
+    }
+  }
+
+  private static class Unlisted extends RunSchedule {
+    final Outcast outcast = new Outcast(cluster, "replica-2");
 
     Unlisted(long seed) {
       super(seed, false);
