@@ -118,16 +118,17 @@ final class Effects {
   }
 
   /**
-   * After a loss, only a commit that is wrong in itself can be judged, on another copy or where it
-   * may have come first. The side of a fork that lost also gave replies, which the other may
-   * contradict sooner.
+   * After a loss, only a commit that is wrong in itself can be judged. A copy that went back must
+   * have listed it twice, as one answer may mix the commits before and after. The side of a fork
+   * that lost also gave replies, which the other may contradict sooner.
    */
   private static boolean ofALoss(Event cause, Event effect) {
     return reaches(cause, effect)
         ? !effect.is(Kind.LOST_HISTORY)
             && (!effect.isWrongInItself()
                 || (cause.copies().containsAll(effect.copies())
-                    && effect.anomaly().badAt() >= cause.anomaly().badAt()))
+                    && effect.anomaly().badAt() >= cause.anomaly().badAt()
+                    && effect.filings().stream().noneMatch(Filing::isConfirmed)))
         : (effect.is(Kind.MISPLACED_COMMIT) || effect.is(Kind.ABORTED_COMMIT))
             && effect.copies().equals(cause.copies());
   }

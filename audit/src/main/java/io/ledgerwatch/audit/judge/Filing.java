@@ -13,6 +13,15 @@ import java.util.List;
  */
 public record Filing(
     Exhibit exhibit, Check check, Instant reportedAt, Instant namedAt, List<String> steps) {
+  /** The step of a search that marks its exhibits as owing a second answer. */
+  public static final String UNCONFIRMED =
+      "Asked the blamed copies again, and not all of them answered.";
+
+  /** Whether no blamed copy still owes a second answer. */
+  public boolean isConfirmed() {
+    return !steps.contains(UNCONFIRMED);
+  }
+
   /** The same search, with a fuller exhibit. */
   public Filing with(Exhibit fuller) {
     return new Filing(fuller, check, reportedAt, namedAt, steps);

@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,10 +53,27 @@ public final class Grouping {
         judge,
         filings,
         others ->
-            SumRule.entries(
-                judge.setting(),
-                others,
-                rest -> entries(judge.setting(), Event.of(judge, rest), coverage)));
+            SumRule.entries(judge.setting(), others, rest -> replayable(judge, rest, coverage)));
+  }
+
+  /** Exhibits that only another entry's hold together are parted, as a replay would part them. */
+  private static List<Entry> replayable(Judge judge, List<Filing> filings, SearchExtent coverage) {
+    List<Entry> entries = new ArrayList<>();
+    for (Entry entry : entries(judge.setting(), Event.of(judge, filings), coverage)) {
+      List<Entry> parts =
+          entry.filings.size() < filings.size()
+              ? replayable(judge, entry.filings, coverage)
+              : List.of();
+      entries.addAll(parts.size() > 1 ? parts : List.of(entry));
+    }
+    // An exhibit of two anomalies is in two entries, each of which then gives both.
+    Set<String> ids = new HashSet<>();
+    return entries.stream()
+        .sorted(Comparator.comparingInt(entry -> -entry.filings.size()))
+        .filter(
+            entry ->
+                ids.add(entry.finding.id() + entry.finding.summary() + entry.finding.transfers()))
+        .toList();
   }
 
   static List<Entry> entries(Setting setting, List<Event> events, SearchExtent coverage) {

@@ -112,7 +112,7 @@ final class Writeup {
             ? 0
             : Math.min(beforeASwap, knownRight),
         unbounded ? Finding.UNBOUNDED : anomaly.badAt(),
-        bySlots && anomaly.kind() == Kind.LOST_HISTORY ? 1 : count(group, anomaly.kind()),
+        bySlots && anomaly.kind() == Kind.LOST_HISTORY ? 1 : count(setting, group, anomaly.kind()),
         cause.anomalies().stream()
             .flatMap(one -> one.transfers().stream())
             .distinct()
@@ -140,13 +140,23 @@ final class Writeup {
   }
 
   /** A search keeps only the first few aborted transfers, and counts them all. */
-  private static long count(List<Event> group, Kind kind) {
+  private static long count(Setting setting, List<Event> group, Kind kind) {
     List<Event> alike = group.stream().filter(event -> event.is(kind)).toList();
+    // Copies may show one strike at different places, so only those on one copy add up.
+    long onOneCopy =
+        setting.copies().stream()
+            .mapToLong(
+                copy ->
+                    alike.stream()
+                        .filter(event -> event.copies().isEmpty() || event.copies().contains(copy))
+                        .count())
+            .max()
+            .orElseThrow();
     return alike.stream()
         .filter(event -> event.is(Kind.ABORTED_COMMIT))
         .flatMap(event -> event.filings().stream())
         .mapToLong(filing -> filing.exhibit().aborted())
-        .reduce(alike.size(), Math::max);
+        .reduce(onOneCopy, Math::max);
   }
 
   /** Whether a copy may have the cause's commit, and its history did not say where. */

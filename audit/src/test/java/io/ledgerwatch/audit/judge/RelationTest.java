@@ -13,6 +13,7 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.judge.Anomaly.Blame;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +45,7 @@ class RelationTest {
     long sequence;
     List<String> examined = ALL;
     Blame blame = Blame.OWN;
+    List<String> steps = List.of();
     Exhibit exhibit;
 
     Seen(Kind kind, String copies, long at) {
@@ -133,7 +136,7 @@ class RelationTest {
       Anomaly anomaly =
           new Anomaly(
               kind, copies, examined, blame, at, after, at, List.of(transfer), accounts, null, "");
-      Filing filing = new Filing(exhibit, Check.COMMITS, Instant.EPOCH, Instant.EPOCH, List.of());
+      Filing filing = new Filing(exhibit, Check.COMMITS, Instant.EPOCH, Instant.EPOCH, steps);
       return new Event(
           List.of(anomaly),
           List.of(filing),
@@ -471,7 +474,24 @@ class RelationTest {
   void aCommitThatIsWrongInItselfMayHaveComeBeforeALossWithWideBounds() {
     Seen loss = seen(Kind.LOST_HISTORY, "a b c sink", 30).since(5);
     assertThat(entries(loss, seen(Kind.MISSING_LEG, "a", 20).in(8))).hasSize(2);
-    assertThat(entries(loss, seen(Kind.MISSING_LEG, "a", 40).in(8))).hasSize(1);
+  }
+
+  @Test
+  void aLossExplainsALaterTornCommitOnlyIfThatWasListedJustOnce() {
+    Seen loss = seen(Kind.LOST_HISTORY, "a b c sink", 30);
+    Seen torn = seen(Kind.MISSING_LEG, "a", 40).in(8);
+    assertThat(entries(loss, torn)).containsExactly("lost-history a b c sink", "missing-leg a");
+    torn.steps = List.of(Filing.UNCONFIRMED);
+    assertThat(entries(loss, torn)).hasSize(1);
+  }
+
+  @Test
+  void aStrikeThatCopiesPlaceApartCountsOnce() {
+    Seen early = seen(Kind.MALFORMED_ROW, "b c", 20).in(8);
+    Seen late = seen(Kind.MALFORMED_ROW, "a sink", 24).in(8).ofTransfer(20);
+    assertThat(findings(seen(Kind.MALFORMED_ROW, "a b c sink", 10), early, late))
+        .extracting(Finding::count)
+        .containsExactly(2L);
   }
 
   @Test
@@ -529,5 +549,20 @@ class RelationTest {
   void whatOnlyABorrowerShowsIsNotProvenFirst() {
     assertThat(findings(seen(Kind.MISSING_COMMIT, "sink", 10)).get(0).firstProven()).isFalse();
     assertThat(findings(seen(Kind.MISSING_COMMIT, "a sink", 10)).get(0).firstProven()).isTrue();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a search keeps four wrong rows of a copy, which may then have any other",
+      failsWith = "(?s)Expected size: 2 but was: 1.*damaged-row b c")
+  void manyDamagedRowsOnOneCopyAndOthersOnAnotherAreTwoEntries() {
+    assertThat(
+            entries(
+                LongStream.range(0, 8)
+                    .mapToObj(
+                        row ->
+                            seen(Kind.DAMAGED_ROW, row < 4 ? "b" : "c", 20 + row).since(5).in(row))
+                    .toArray(Seen[]::new)))
+        .hasSize(2);
   }
 }

@@ -313,9 +313,11 @@ public final class Searches {
   private Stream<Window> failedWindows() {
     List<Window> failed =
         audit.windows().unverified().stream().filter(window -> window.failure() != null).toList();
-    return Stream.concat(
+    return Stream.of(
             failed.stream().limit(MAX_WINDOWS),
-            failed.stream().filter(Window::hasTransfers).limit(1))
+            failed.stream().filter(Window::hasTransfers).limit(1),
+            new Renumbered(layout, audit.windows(), keeper).withANewSlip(failed))
+        .flatMap(some -> some)
         .distinct();
   }
 

@@ -26,8 +26,6 @@ import java.util.stream.Stream;
  * the window passes when it is read anew.
  */
 final class SecondAnswers {
-  /** The step of a search that marks its exhibits as owing one. */
-  static final String OWED = "Asked the blamed copies again, and not all of them answered.";
 
   private static final Duration LIMIT = Duration.ofMillis(1500);
   private static final Duration PAUSE = Duration.ofMillis(200);
@@ -62,7 +60,7 @@ final class SecondAnswers {
         .filter(
             filing ->
                 filing.exhibit() instanceof Exhibit.Step step
-                    && filing.steps().contains(OWED)
+                    && !filing.isConfirmed()
                     && !step.changes().isEmpty()
                     && auditors.layout().listsCommits(step.copy())
                     && tries.getOrDefault(step.subject(), 0) < MAX_TRIES);

@@ -77,6 +77,7 @@ final class WindowExaminer {
   private final FactKeeper keeper;
   private final int slots;
   private final Executor slowWork;
+  private final Renumbered renumbered;
 
   /** For each window, the transfers on which its copies differed. */
   private final NavigableMap<Long, Set<TransferId>> differing = new TreeMap<>();
@@ -105,6 +106,7 @@ final class WindowExaminer {
     this.audit = audit;
     this.keeper = keeper;
     this.slowWork = slowWork;
+    renumbered = new Renumbered(layout, audit.windows(), keeper);
   }
 
   boolean isWithdrawn(String copy, long after, long through) {
@@ -211,12 +213,13 @@ final class WindowExaminer {
         layout.isNumbered(copy)
             && history.within(KeyRange.single(Heartbeat.KEY), 0, Long.MAX_VALUE).stream()
                 .noneMatch(change -> change.own() == end.own(copy));
+    boolean counts = !renumbered.in(start, end).contains(copy);
     return new Side(
         copy,
         history,
         grain,
-        layout.hasMembersPositions(copy),
-        layout.isNumbered(copy),
+        counts && layout.hasMembersPositions(copy),
+        counts && layout.isNumbered(copy),
         keeper.judge().setting().borrowers().contains(copy),
         outran ? 0 : end.own(copy),
         audit.windows().between(start, end, copy).isGap() ? end.history(copy).pieces() : List.of());
@@ -256,6 +259,7 @@ final class WindowExaminer {
             .map(copy -> Piece.history(copy, KeyRange.ALL, served.applyAsLong(copy), end.own(copy)))
             .toList();
     return logged(search.involved())
+        .thenApply(records -> withTrustedVersions(records, sides))
         .thenCombineAsync(positions.ofSteps(search), search::exhibits, slowWork)
         .thenComposeAsync(positions::refine, loop)
         .thenComposeAsync(
@@ -270,7 +274,8 @@ final class WindowExaminer {
             all -> {
               differing.put(end.ordinal(), search.differing());
               List<Exhibit> faulty =
-                  Stream.concat(all.stream(), extended(search, found.known))
+                  Stream.concat(
+                          renumbered.upToASecondSlip(all).stream(), extended(search, found.known))
                       .filter(exhibit -> !judge.anomalies(exhibit).isEmpty())
                       .toList();
               return askAgain(start, end, sides, found.versions, faulty)
@@ -282,6 +287,18 @@ final class WindowExaminer {
 
   private CompletableFuture<List<Transfer>> logged(List<TransferId> ids) {
     return ledger.transfers(TransferId.byStream(ids));
+  }
+
+  /** Once the first member has misnumbered commits, so may the replies. */
+  private List<Transfer> withTrustedVersions(List<Transfer> records, List<Side> sides) {
+    boolean slipped =
+        sides.stream()
+            .anyMatch(side -> side.copy().equals(layout.members().get(0)) && !side.labels());
+    return slipped
+        ? records.stream()
+            .map(one -> Transfer.of(one.stream(), one.receipt(), one.outcome(), 0, one.settled()))
+            .toList()
+        : records;
   }
 
   /** The exhibits of earlier windows whose transfers this one shows too. */
@@ -315,7 +332,7 @@ final class WindowExaminer {
                 ? "Asked again, a copy gave another answer."
                 : again.answered
                     ? "Asked the blamed copies again, and none took its answer back."
-                    : SecondAnswers.OWED);
+                    : Filing.UNCONFIRMED);
     listings.forEach(listing -> withdrawn(listing.copy()).add(end.ordinal()));
     // A copy that lists its commits shows which one is the first misnumbered. For any other, the
     // positions of its heartbeats are the only evidence.
@@ -332,6 +349,10 @@ final class WindowExaminer {
         steps);
     return listings.isEmpty()
         && again.answered
+        && sides.stream()
+            .filter(Side::numbered)
+            .map(Side::copy)
+            .noneMatch(renumbered.in(start, end)::contains)
         && faulty.stream().noneMatch(WindowExaminer::lacksOutcome);
   }
 

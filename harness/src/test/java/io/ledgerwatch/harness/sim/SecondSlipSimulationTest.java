@@ -1,12 +1,13 @@
 package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.harness.sim.store.Plant;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.time.Duration;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Cluster;
+import io.ledgerwatch.harness.sim.store.Plant;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Two copies misnumber their commits, one after the other, before the audit has seen either. */
 class SecondSlipSimulationTest {
   @ParameterizedTest
@@ -19,7 +20,12 @@ class SecondSlipSimulationTest {
     private final long millisApart;
 
     TwoSlips(long seed, long millisApart) {
-      super(seed, spec -> Specs.delayed(Specs.of(new Bank(seed, 1000, 100_000, 0, 5), 2, 30, 1, 1, 2), Duration.ofSeconds(5)));
+      super(
+          seed,
+          spec ->
+              Specs.delayed(
+                  Specs.of(new Bank(seed, 1000, 100_000, 0, 5), 2, 30, 1, 1, 2),
+                  Duration.ofSeconds(5)));
       this.millisApart = millisApart;
       troubled = false;
       reading = false;
@@ -28,14 +34,25 @@ class SecondSlipSimulationTest {
     @Override
     void plan() {
       String first = oneOf(Cluster.COPIES);
-      String second = oneOf(Cluster.COPIES.stream().skip(1).filter(copy -> !copy.equals(first)).toList());
+      String second =
+          oneOf(Cluster.COPIES.stream().skip(1).filter(copy -> !copy.equals(first)).toList());
       Plant slip = new Plant(Bug.SLIPPED_NUMBERS, first, 1);
-underLoad(500, 1500, () -> { arm(slip); follow(slip, new Plant(Bug.SLIPPED_NUMBERS, second, 1)); }); }
+      underLoad(
+          500,
+          1500,
+          () -> {
+            arm(slip);
+            follow(slip, new Plant(Bug.SLIPPED_NUMBERS, second, 1));
+          });
+    }
 
-/** Two slips before the same transfer would be one fault, for all that shows. */
-private void follow(Plant first, Plant second) {
-  if (first.hasStruck()) { world.after(millisApart * World.MILLISECOND, () -> arm(second)); }
-  else { world.after(10 * World.MILLISECOND, () -> follow(first, second)); }
-}
+    /** Two slips before the same transfer would be one fault, for all that shows. */
+    private void follow(Plant first, Plant second) {
+      if (first.hasStruck()) {
+        world.after(millisApart * World.MILLISECOND, () -> arm(second));
+      } else {
+        world.after(10 * World.MILLISECOND, () -> follow(first, second));
+      }
+    }
   }
 }

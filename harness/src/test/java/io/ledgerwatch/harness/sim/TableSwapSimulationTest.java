@@ -9,7 +9,6 @@ import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Mode;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -53,9 +52,6 @@ class TableSwapSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a row joins an entry by an event that is in another's evidence",
-      failsWith = "REPLAYS: .*damaged-row-34.*damaged-row-39")
   void eachEntryOfTwoSwapsReplaysAsOne() {
     Schedules.requireStillHold(Schedules.withModes(TwoSwaps::new, Mode.NO_HISTORY), 12);
   }
