@@ -4,6 +4,6 @@
 
 **Cause.** With no history, one copy showed a strike by itself and another in a step with later commits. Those were two places, and each counted.
 
-**Fix.** Only the strikes on one copy add up.
+**Fix.** Only strikes of different transfers on one copy add up. Counting by copy alone was tried first and failed, as `PeerSteps` repeats each sighting on every copy.
 
 **Test.** `RelationTest.aStrikeThatCopiesPlaceApartCountsOnce`. **Cost.** None.

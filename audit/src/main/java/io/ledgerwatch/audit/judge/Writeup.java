@@ -142,12 +142,19 @@ final class Writeup {
   /** A search keeps only the first few aborted transfers, and counts them all. */
   private static long count(Setting setting, List<Event> group, Kind kind) {
     List<Event> alike = group.stream().filter(event -> event.is(kind)).toList();
-    // Copies may show one strike at different places, so only those on one copy add up.
+    // One strike can show at several places, so only other transfers on one copy add up.
+    List<Event> strikes = new ArrayList<>();
+    for (Event event : alike) {
+      if (strikes.stream().noneMatch(event::isOfCommitOf)) {
+        strikes.add(event);
+      }
+    }
+
     long onOneCopy =
         setting.copies().stream()
             .mapToLong(
                 copy ->
-                    alike.stream()
+                    strikes.stream()
                         .filter(event -> event.copies().isEmpty() || event.copies().contains(copy))
                         .count())
             .max()

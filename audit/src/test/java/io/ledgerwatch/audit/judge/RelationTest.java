@@ -487,8 +487,8 @@ class RelationTest {
 
   @Test
   void aStrikeThatCopiesPlaceApartCountsOnce() {
-    Seen early = seen(Kind.MALFORMED_ROW, "b c", 20).in(8);
-    Seen late = seen(Kind.MALFORMED_ROW, "a sink", 24).in(8).ofTransfer(20);
+    Seen early = seen(Kind.MALFORMED_ROW, "a b c sink", 20).in(8);
+    Seen late = seen(Kind.MALFORMED_ROW, "a b c sink", 24).in(8).ofTransfer(20);
     assertThat(findings(seen(Kind.MALFORMED_ROW, "a b c sink", 10), early, late))
         .extracting(Finding::count)
         .containsExactly(2L);

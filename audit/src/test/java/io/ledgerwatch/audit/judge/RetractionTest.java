@@ -9,6 +9,8 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,15 +77,13 @@ class RetractionTest {
 
   @Test
   void aHistoryThatWasWorkedOutFromWrongReadsShowsNoDamage() {
-    Judge judge = new Judge(new Setting(Court.BANK, Court.COPIES, false, false));
-    assertThat(ids(judge, row(Exhibit.Source.BEFORE), retraction("c", null)))
-        .containsExactly("wrong-read-99-c");
-    assertThat(ids(judge, row(Exhibit.Source.READ), retraction("c", null)))
-        .containsExactly("wrong-read-99-c");
+    BiPredicate<Exhibit, Anomaly> isVoid =
+        ReadRule.misread(
+            new Setting(Court.BANK, Court.COPIES, false, false), filed(retraction("c", null)));
     assertThat(
-            ReadRule.misread(judge.setting(), filed(MISREAD))
-                .test(row(Exhibit.Source.READ), Court.only(row(Exhibit.Source.READ))))
-        .isFalse();
+            Stream.of(Exhibit.Source.BEFORE, Exhibit.Source.READ, Exhibit.Source.RECOVERED_READ)
+                .filter(source -> isVoid.test(row(source), Court.only(row(source)))))
+        .containsExactly(Exhibit.Source.BEFORE);
   }
 
   private static Exhibit row(Exhibit.Source source) {
