@@ -21,6 +21,7 @@ import io.ledgerwatch.cli.trial.CampaignCommand;
 import io.ledgerwatch.cli.trial.CollectCommand;
 import io.ledgerwatch.cli.trial.DemoCommand;
 import io.ledgerwatch.cli.trial.SelftestCommand;
+import io.ledgerwatch.report.Masking;
 import java.nio.file.Path;
 import java.util.Locale;
 import org.slf4j.LoggerFactory;
@@ -88,7 +89,9 @@ public final class Main {
         .setExecutionExceptionHandler(
             (failure, command, parsed) -> {
               if (failure instanceof UsageException) {
-                command.getErr().println("ledgerwatch: " + failure.getMessage());
+                command
+                    .getErr()
+                    .println(Masking.ofProcess().text("ledgerwatch: " + failure.getMessage()));
                 return ExitStatus.BAD_USAGE;
               }
               reportCrash(failure);

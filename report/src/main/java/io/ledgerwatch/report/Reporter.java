@@ -115,7 +115,7 @@ public final class Reporter {
   }
 
   public synchronized void note(String line) {
-    views.forEach(view -> view.note(line));
+    views.forEach(view -> view.note(Masking.ofProcess().text(line)));
   }
 
   public synchronized void coverage(Coverage known) {
@@ -296,10 +296,11 @@ public final class Reporter {
     Counts counts = known.counts();
     FaultBook.Entries entries = faults.entries();
     List<Outage> outages = timed ? entries.outages() : null;
+    Masking masking = Masking.ofProcess();
     return new Report(
         Report.FORMAT,
         recalled.isEmpty() ? RunState.Ending.of(findings, reasons, proven).verdict() : Verdict.FAIL,
-        violations.isEmpty() ? reasons : withViolations(reasons, violations),
+        masking.reasons(violations.isEmpty() ? reasons : withViolations(reasons, violations)),
         known.loadStartedAt(),
         new Report.Transfers(
             counts.recorded(),
@@ -329,9 +330,9 @@ public final class Reporter {
             known.checkedThrough().keySet().stream().sorted().toList(),
             (Check check) -> known.checkedThrough().getOrDefault(check, 0L)),
         known.reads(),
-        known.notChecked(),
+        masking.texts(known.notChecked()),
         coverage,
-        List.copyOf(warnings),
+        masking.texts(List.copyOf(warnings)),
         Math.max(faultsBefore, faultNumbers.cardinality()),
         faults(),
         List.copyOf(pauses.values()),
@@ -343,7 +344,7 @@ public final class Reporter {
             .judge(known.loadStartedAt() == null ? null : outages, entries.recovery(), extent),
         chronicle.story(known.loadStartedAt(), violations, label),
         peaks,
-        setup.plan(),
+        masking.tree(setup.plan()),
         timeline.samples());
   }
 

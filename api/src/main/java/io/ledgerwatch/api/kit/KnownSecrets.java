@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -28,7 +27,7 @@ public final class KnownSecrets {
 
   private static final String NAMES =
       "(?i).*(PASSWORD|PASSWD|PASSPHRASE|_PASS|SSHPASS|_PWD|TOKEN|SECRET|(API|ACCESS|SECRET)_KEY)";
-  private static final Pattern IN_URL = Pattern.compile("://[^/\\s:@]*:([^/\\s@]+)@");
+
   private static final KnownSecrets OF_PROCESS = new KnownSecrets(System.getenv());
 
   private final Set<String> files = new HashSet<>();
@@ -56,7 +55,10 @@ public final class KnownSecrets {
         .forEach(files::add);
   }
 
-  /** Each line of each secret as it is, and as JSON, a URL and HTML have it. Longest first. */
+  /**
+   * Each line of each secret as it is, and as JSON, a URL, a shell's trace and HTML have it.
+   * Longest first.
+   */
   public synchronized List<String> spellings() {
     files.stream().flatMap(KnownSecrets::read).forEach(this::learn);
     return spellings;
@@ -85,7 +87,14 @@ public final class KnownSecrets {
               .flatMap(String::lines)
               .map(line -> line.replace("\uFEFF", "").strip())
               .filter(secret -> secret.length() >= SHORTEST)
-              .flatMap(each -> Stream.of(each, inJson(each), URLEncoder.encode(each, UTF_8)))
+              .flatMap(
+                  each ->
+                      Stream.of(
+                          each,
+                          inJson(each),
+                          URLEncoder.encode(each, UTF_8),
+                          URLEncoder.encode(each, UTF_8).replace("+", "%20"),
+                          each.replace("'", "'\\''")))
               .flatMap(each -> Stream.of(each, inHtml(each)))
               .distinct()
               .sorted(Comparator.comparingInt(String::length).reversed())
@@ -100,7 +109,7 @@ public final class KnownSecrets {
     }
     return variable.getKey().equals("ETCDCTL_USER")
         ? Stream.of(value.split(":", 2)).skip(1)
-        : IN_URL.matcher(value).results().map(found -> found.group(1));
+        : ConnectionStrings.passwordsIn(value);
   }
 
   /** A password that cannot be read here was not used here either. */

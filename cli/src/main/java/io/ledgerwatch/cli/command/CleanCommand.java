@@ -64,7 +64,8 @@ public final class CleanCommand implements Callable<Integer> {
     List<Note> lost = notes.stream().filter(note -> !note.hasFolder()).toList();
     List<RunFolder> runs = folders(notes);
     boolean hasRows = !store.endpoints().isEmpty() || !plan.followers().isEmpty();
-    if (!hasRows && runs.isEmpty() && lost.isEmpty()) {
+    List<String> doubts = doubts(store);
+    if (!hasRows && runs.isEmpty() && lost.isEmpty() && doubts.isEmpty()) {
       throw new UsageException(
           "the plan has no store.endpoints, so all of a run's data is in the run's own folder");
     }
@@ -94,8 +95,22 @@ public final class CleanCommand implements Callable<Integer> {
             .filter(note -> note.isOn(store) && (ended || note.plan() != null))
             .forEach(Note::released);
       }
-      return whole ? 0 : ExitStatus.INCONCLUSIVE;
+      doubts.forEach(CleanCommand::say);
+      return whole && doubts.isEmpty() ? 0 : ExitStatus.INCONCLUSIVE;
     }
+  }
+
+  /** Why there may be a run, with a fault in force, that the notes do not show. */
+  private List<String> doubts(Plan.Store store) {
+    if (out != null || store.commands().isEmpty()) {
+      return List.of();
+    }
+    return OwingRuns.unreadable().stream()
+        .map(
+            file ->
+                "A fault may still be in force, as the note %s is damaged. Name its run's folder with --out, and then delete the note."
+                    .formatted(file))
+        .toList();
   }
 
   private boolean isNamed(Note note) {

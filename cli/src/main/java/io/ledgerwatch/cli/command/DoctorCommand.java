@@ -9,6 +9,7 @@ import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.store.ExternalStore;
+import io.ledgerwatch.report.Masking;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,7 +104,7 @@ public final class DoctorCommand implements Callable<Integer> {
         "%-7s %-15s %s%n",
         result.status() == Doctor.Status.FAILED ? status : status.toLowerCase(Locale.ROOT),
         result.check(),
-        result.detail());
+        Masking.ofProcess().text(result.detail()));
   }
 
   private static void delete(Path dir) throws IOException {

@@ -55,8 +55,8 @@ final class CommandVictim implements Victim {
         () -> {
           commands.requireGoingOn();
           Deed deed = episode.deed(target.node(), commands.nowMillis());
-          book.intend(commands.has(effect.undoCommand()) ? deed.with(Deed.Undo.OWED) : deed);
           commands.owe(effect.undoCommand(), target);
+          book.intend(commands.has(effect.undoCommand()) ? deed.with(Deed.Undo.OWED) : deed);
           applied.put(effect.command(), effect);
         };
     if (holding.contains(effect.command())) {

@@ -65,7 +65,7 @@ final class StoreCommands {
     for (Servers.Server server :
         Servers.of(connected ? Wiring.read(folder).settings() : plan.store().settings()).all()) {
       String name = server.node().name();
-      Target target = new Target(name, server.arguments(), Map::of, folder.log(name));
+      Target target = new Target(name, server.arguments(), Map::of, logOf(name));
       members.put(name, new CommandVictim(this, book, target));
     }
     return members;
@@ -82,8 +82,12 @@ final class StoreCommands {
             () ->
                 Map.of(
                     "LEDGERWATCH_PID", Long.toString(pid.getAsLong()), "LEDGERWATCH_DATA", dataDir),
-            // In the node's own log, its lines would be taken for a command's last words.
-            folder.log(name + "-commands")));
+            logOf(name)));
+  }
+
+  /** Apart from the node's own log, which is quoted in the report and copied into the evidence. */
+  private Path logOf(String node) {
+    return folder.log(node + "-commands");
   }
 
   Effect effect(Deed deed) {
@@ -95,7 +99,7 @@ final class StoreCommands {
   }
 
   /** Notes outside the run's folder that this command, if the plan has it, must yet be run. */
-  void owe(String undo, Target target) {
+  void owe(String undo, Target target) throws IOException {
     if (has(undo)) {
       note.owe(new OwingRuns.Undo(target.node(), undo, target.arguments(), variables(target)));
     }

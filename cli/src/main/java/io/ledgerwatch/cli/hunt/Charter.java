@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.report.Masking;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -47,7 +48,7 @@ public record Charter(
         seeds,
         identity(plan, also),
         plan.store().kind(),
-        plan.toToml(),
+        Plan.toToml(Masking.ofProcess().tree(plan.toTree())),
         List.of(),
         false,
         Stage.UNFINISHED);

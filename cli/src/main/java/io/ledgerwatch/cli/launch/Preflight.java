@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.launch;
 
+import io.ledgerwatch.api.kit.KnownSecrets;
 import io.ledgerwatch.api.kit.Ports;
 import io.ledgerwatch.cli.fault.Equipment;
 import io.ledgerwatch.cli.node.RunFolder;
@@ -9,9 +10,12 @@ import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Placement;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
+import io.ledgerwatch.cli.plan.TypedSecrets;
 import io.ledgerwatch.cli.plan.Units;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.process.Jvm;
+import io.ledgerwatch.cli.process.OwingRuns;
+import io.ledgerwatch.cli.process.Secrets;
 import io.ledgerwatch.cli.store.Adapters;
 import io.ledgerwatch.cli.store.RunStore;
 import java.io.IOException;
@@ -54,6 +58,14 @@ public final class Preflight {
     }
     Equipment equipment = new Equipment(plan, topology);
     if (here) {
+      if (plan.faults().stream()
+          .anyMatch(fault -> plan.store().commands().containsKey(fault.effect().undoCommand()))) {
+        OwingRuns.whyNoneIsKept()
+            .ifPresent(
+                why -> {
+                  throw new UsageException(why);
+                });
+      }
       equipment.check(
           node ->
               node.role() == Node.Role.MEMBER ? store.program(node) : Optional.of(Jvm.program()));
@@ -62,6 +74,8 @@ public final class Preflight {
   }
 
   static void checkPlan(Plan plan) {
+    Secrets.learn(plan);
+    TypedSecrets.refuseInCommands(plan, KnownSecrets.ofProcess());
     Adapters.validate(plan);
     AuditTime.refusal(plan)
         .ifPresent(

@@ -26,6 +26,7 @@ import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -134,9 +135,9 @@ public final class OwingRuns {
       change(this, now -> with(true, now.undos));
     }
 
-    /** The same, for one more undo. */
-    public void owe(Undo undo) {
-      change(
+    /** The same, for one more undo. If it throws, the fault must not be applied. */
+    public void owe(Undo undo) throws IOException {
+      write(
           this,
           now ->
               with(
@@ -163,10 +164,28 @@ public final class OwingRuns {
   }
 
   public static List<Note> all() {
+    return files().flatMap(file -> read(file).stream()).toList();
+  }
+
+  /** The notes that are damaged. Each may be that of a run which left a fault in force. */
+  public static List<Path> unreadable() {
+    return files().filter(file -> read(file).isEmpty() && Files.exists(file)).toList();
+  }
+
+  /** Says so, and what to do about it, if this user's runs cannot keep notes. */
+  public static Optional<String> whyNoneIsKept() {
+    Path nearest =
+        Stream.iterate(dir(), Path::getParent).filter(Files::exists).findFirst().orElseThrow();
+    return Files.isDirectory(nearest) && Files.isWritable(nearest)
+        ? Optional.empty()
+        : Optional.of(
+            "cannot write in %s, where a run notes the faults that it has yet to end; set XDG_STATE_HOME to a folder that lasts"
+                .formatted(dir()));
+  }
+
+  private static Stream<Path> files() {
     File[] entries = dir().toFile().listFiles((any, name) -> name.matches("[^.]+\\.note"));
-    return Stream.of(Objects.requireNonNullElse(entries, new File[0]))
-        .flatMap(entry -> read(entry.toPath()).stream())
-        .toList();
+    return Stream.of(Objects.requireNonNullElse(entries, new File[0])).map(File::toPath);
   }
 
   /** Those of the runs that have had this folder's path. */
@@ -174,27 +193,35 @@ public final class OwingRuns {
     return all().stream().filter(note -> note.folder().root().equals(folder.root())).toList();
   }
 
-  /** A user with no home can still name the folder to `clean`. */
-  private static synchronized void change(Note note, UnaryOperator<Note> how) {
-    Path file = file(note.root, note.id);
+  /** For a change whose loss leaves no fault unknown: the store itself knows who holds a prefix. */
+  private static void change(Note note, UnaryOperator<Note> how) {
     try {
-      Optional<Note> before = read(file);
-      Note after = how.apply(before.orElseGet(() -> note.with(false, List.of())));
-      if (!after.holds && after.undos.isEmpty()) {
-        Files.deleteIfExists(file);
-        FileUtils.deleteQuietly(note.standIn().root().toFile());
-      } else if (!before.equals(Optional.of(after))) {
-        Files.createDirectories(note.standIn().state());
-        Files.setPosixFilePermissions(dir(), PosixFilePermissions.fromString("rwx------"));
-        RunFolder.replaceDurably(file, Json.MAPPER.writeValueAsString(after));
-      }
-    } catch (IOException | UncheckedIOException e) {
-      LOG.debug("Only `clean --out` will find this run", e);
+      write(note, how);
+    } catch (IOException e) {
+      LOG.debug("The note of {} stays as it was", note.root, e);
+    }
+  }
+
+  private static synchronized void write(Note note, UnaryOperator<Note> how) throws IOException {
+    Path file = file(note.root, note.id);
+    Optional<Note> before = read(file);
+    Note after = how.apply(before.orElseGet(() -> note.with(false, List.of())));
+    if (!after.holds && after.undos.isEmpty()) {
+      Files.deleteIfExists(file);
+      FileUtils.deleteQuietly(note.standIn().root().toFile());
+    } else if (!before.equals(Optional.of(after))) {
+      Files.createDirectories(note.standIn().state());
+      Files.setPosixFilePermissions(dir(), PosixFilePermissions.fromString("rwx------"));
+      RunFolder.replaceDurably(file, Json.MAPPER.writeValueAsString(after));
     }
   }
 
   private static Optional<Note> read(Path file) {
-    return RunFolder.read(file).map(Note::parse);
+    try {
+      return RunFolder.read(file).map(Note::parse);
+    } catch (JacksonException | UncheckedIOException damaged) {
+      return Optional.empty();
+    }
   }
 
   private static String name(String root, String id) {
@@ -206,10 +233,16 @@ public final class OwingRuns {
   }
 
   private static Path dir() {
-    return Optional.ofNullable(System.getenv("XDG_STATE_HOME"))
-        .filter(value -> value.startsWith("/"))
-        .map(Path::of)
-        .orElse(Path.of(System.getProperty("user.home"), ".local", "state"))
+    // Java's user.home comes from the password file, where a service account has none.
+    return folderIn("XDG_STATE_HOME")
+        .orElse(
+            folderIn("HOME")
+                .orElse(Path.of("/", System.getProperty("user.home")))
+                .resolve(".local/state"))
         .resolve("ledgerwatch/owing");
+  }
+
+  private static Optional<Path> folderIn(String variable) {
+    return Optional.ofNullable(System.getenv(variable)).map(Path::of).filter(Path::isAbsolute);
   }
 }

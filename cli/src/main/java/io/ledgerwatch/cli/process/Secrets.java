@@ -7,14 +7,11 @@ import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.Wiring;
 import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.report.Masking;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.node.StringNode;
 
 /** Takes the secrets that a run knows of out of text that may be sent to someone else. */
 public final class Secrets {
@@ -44,21 +41,8 @@ public final class Secrets {
     return known.hide(text);
   }
 
-  /** Changes only texts, so that a secret such as {@code true} leaves a file readable. */
   public JsonNode hide(JsonNode tree) {
-    return hide(tree, known.hider());
-  }
-
-  private static JsonNode hide(JsonNode tree, UnaryOperator<String> hider) {
-    if (tree instanceof ObjectNode object) {
-      ObjectNode hidden = object.objectNode();
-      object.forEachEntry((name, value) -> hidden.set(name, hide(value, hider)));
-      return hidden;
-    }
-    if (tree instanceof ArrayNode array) {
-      return array.arrayNode().addAll(array.valueStream().map(each -> hide(each, hider)).toList());
-    }
-    return tree.isString() ? StringNode.valueOf(hider.apply(tree.stringValue())) : tree;
+    return new Masking(known).tree(tree);
   }
 
   private static void watch(KnownSecrets known, RunFolder folder) {

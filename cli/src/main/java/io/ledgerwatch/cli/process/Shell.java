@@ -33,7 +33,7 @@ public final class Shell {
    * Runs a user's script, and appends its output to one of a run's logs, less the run's secrets.
    *
    * @param cutShort says when it is to be killed before its limit
-   * @return how it failed, with its last line of output, if it did
+   * @return how it failed, if it did, with none of its output: that stays in the private log
    */
   public static Optional<String> run(
       String script,
@@ -62,18 +62,15 @@ public final class Shell {
       BooleanSupplier cutShort) {
     ProcessBuilder builder = builder(script, arguments).redirectOutput(outputFor(log));
     builder.environment().putAll(variables);
-    Spool.settle(log);
-    long logged = log.toFile().length();
     try {
       OptionalInt status = statusOf(builder.start(), limit, cutShort);
       Spool.settle(log);
       if (status.orElse(-1) == 0) {
         return Optional.empty();
       }
-      List<String> said = log.toFile().length() > logged ? lastLines(log, 1) : List.of();
       return Optional.of(
           new Failure(
-              failureOf(status, limit, cutShort.getAsBoolean(), said),
+              failureOf(status, limit, cutShort.getAsBoolean()),
               List.of(126, 127).contains(status.orElse(0))));
     } catch (IOException e) {
       return Optional.of(new Failure("could not be started (" + e.getMessage() + ")", false));
@@ -102,16 +99,16 @@ public final class Shell {
     OptionalInt status = statusOf(process, limit, () -> false);
     List<String> lines = end.lines();
     if (status.orElse(-1) != 0) {
-      throw new IOException(failureOf(status, limit, false, lines));
+      throw new IOException(
+          failureOf(status, limit, false)
+              + (lines.isEmpty() ? "" : " (\"%.200s\")".formatted(lines.get(lines.size() - 1))));
     }
     return lines;
   }
 
-  private static String failureOf(
-      OptionalInt status, Duration limit, boolean cutShort, List<String> said) {
+  private static String failureOf(OptionalInt status, Duration limit, boolean cutShort) {
     String late = cutShort ? "was cut short" : "did not end within " + limit.toSeconds() + " s";
-    return (status.isEmpty() ? late : "ended with status " + status.getAsInt())
-        + (said.isEmpty() ? "" : " (\"%.200s\")".formatted(said.get(said.size() - 1)));
+    return status.isEmpty() ? late : "ended with status " + status.getAsInt();
   }
 
   /**

@@ -236,7 +236,7 @@ class WaitingFaultsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "echo lagging; false, status 1 (\"lagging\")",
+    "echo lagging; false, status 1; see",
     "no-such-tool, status 127",
     "sleep 600, did not end within 2 s"
   })
@@ -254,7 +254,11 @@ class WaitingFaultsTest {
     assertThat(unwell)
         .hasSize(2)
         .allMatch(reason -> reason.code() == ReasonCode.NOT_READY)
-        .allSatisfy(reason -> assertThat(reason.text()).contains("store.commands.ready", how));
+        .allSatisfy(
+            reason ->
+                assertThat(reason.text())
+                    .contains("store.commands.ready", how)
+                    .doesNotContain("lagging"));
   }
 
   @Test

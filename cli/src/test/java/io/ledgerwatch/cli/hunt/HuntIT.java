@@ -99,7 +99,8 @@ class HuntIT {
     Program campaign = Program.run(dir, "campaign plan.toml --seeds 1..9 --jobs 1 --out night");
     assertThat(campaign.status()).as(campaign.errors()).isEqualTo(3);
     assertThat(campaign.errors())
-        .contains("ended at seed-1", "store.commands.ready", "two are down");
+        .contains("ended at seed-1", "store.commands.ready", "logs/ready.log");
+    assertThat(dir.resolve("night/seed-1/logs/ready.log")).content().contains("two are down");
     assertThat(Results.ofCampaign(dir.resolve("night/results.jsonl"))).hasSize(1);
   }
 

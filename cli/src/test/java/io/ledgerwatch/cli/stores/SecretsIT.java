@@ -9,6 +9,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,11 +35,15 @@ class SecretsIT {
       store.endpoints = ["%s"]
       """;
 
-  /** It shows every secret, and ends with a line that is cut short in the middle of one. */
+  /** A secret that only a command knows, so that it cannot be masked. */
+  private static final String FETCHED = "fetched-42";
+
+  /** It shows every secret, and ends with its own. */
   private static final String BLURT =
       """
       env | grep 's3c[r]3t'; cat password; echo
       printf '%190s%s\\n' blurted "$LEDGERWATCH_STORE_PASSWORD"
+      echo fetched-$((6 * 7))
       exit 1""";
 
   @TempDir Path dir;
@@ -52,14 +57,24 @@ class SecretsIT {
   void noneIsInAnyFileOutputOrCommandLine() throws Exception {
     Map<String, String> planted =
         Map.of(
-            "LEDGERWATCH_STORE_USER", "root",
-            "LEDGERWATCH_STORE_PASSWORD", WORD + "-stale",
-            "LEDGERWATCH_FOLLOWER_MIRROR_PASSWORD", WORD + "-of-a-follower",
-            "LEDGERWATCH_TOKEN", WORD + "-of-the-fleet",
-            "ETCDCTL_USER", "root:" + PASSWORD,
-            "MYSQL_PWD", WORD + "<\"&\\",
-            "VAULT_TOKEN", WORD + "-1\n" + WORD + "-2",
-            "DATABASE_URL", "postgresql://me:" + WORD + "-in-a-url@db/x");
+            "LEDGERWATCH_STORE_USER",
+            "root",
+            "LEDGERWATCH_STORE_PASSWORD",
+            WORD + "-stale",
+            "LEDGERWATCH_FOLLOWER_MIRROR_PASSWORD",
+            WORD + "-of-a-follower",
+            "LEDGERWATCH_TOKEN",
+            WORD + "-of-the-fleet",
+            "ETCDCTL_USER",
+            "root:" + PASSWORD,
+            "MYSQL_PWD",
+            WORD + "<\"&\\",
+            "VAULT_TOKEN",
+            WORD + "-1\n" + WORD + "-2",
+            "JDBC_URL",
+            "jdbc:postgresql://db/x?password=" + WORD + "-in-a-query&user=me",
+            "DATABASE_URL",
+            "postgresql://me:" + WORD + "-in-a-url@db/x");
     Files.writeString(dir.resolve("password"), "\uFEFF" + PASSWORD + "\r\n");
     try (OwnEtcd store = secured()) {
       Files.writeString(
@@ -67,7 +82,7 @@ class SecretsIT {
           PLAN.formatted(store.address())
               + """
               hooks.on_violation = '''
-              until grep -q later run/logs/member-1.log; do sleep 0.1; done
+              until grep -q later run/logs/member-1-commands.log; do sleep 0.1; done
               %1$s'''
               store.commands.blurt = '''
               etcdctl --endpoints "$1" put ledgerwatch/account/0000000007 99999
@@ -82,6 +97,8 @@ class SecretsIT {
       String typed = "check plan.toml --effective --set store.options.wsrep_sst_auth=me:" + WORD;
       shown += ledgerwatch(planted, typed).expect(2);
 
+      String hook = "campaign plan.toml --set hooks.on_violation=login:" + PASSWORD;
+      shown += ledgerwatch(planted, hook).expect(2);
       Set<String> commandLines = new HashSet<>();
       String run = "run plan.toml --out run --set store.options.password_file=" + dir + "/password";
       try (Program launcher = ledgerwatch(planted, run)) {
@@ -98,12 +115,14 @@ class SecretsIT {
         shown += launcher.expect(1);
       }
 
-      assertThat(shown).contains("blurted***").doesNotContain(WORD);
+      assertThat(shown).contains("member-1-commands.log").doesNotContain(WORD, FETCHED);
       assertThat(commandLines)
           .anyMatch(line -> line.contains("auditor"))
           .noneMatch(line -> line.contains(WORD));
       assertThat(dir.resolve("run/logs/on_violation.log")).content().contains("VAULT_TOKEN=***");
-      assertThat(dir.resolve("run/logs/member-1.log")).content().contains("later ***");
+      assertThat(dir.resolve("run/logs/member-1-commands.log"))
+          .content()
+          .contains("later ***", "blurted***", FETCHED);
       assertThat(dir.resolve("run/evidence/violation-1.zip")).exists();
       expectNoSecretIn(dir.resolve("run"));
     }
@@ -151,6 +170,14 @@ class SecretsIT {
     try (Stream<Path> files = Files.walk(folder)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         assertThat(Files.readString(file, ISO_8859_1)).as(file.toString()).doesNotContain(WORD);
+        if (Files.readString(file, ISO_8859_1).contains(FETCHED)) {
+          assertThat(file.getFileSystem())
+              .as("%s is packed", file)
+              .isSameAs(FileSystems.getDefault());
+          assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+              .as(file.toString())
+              .isEqualTo("rw-------");
+        }
         if (file.toString().endsWith(".zip")) {
           try (FileSystem zip = FileSystems.newFileSystem(file)) {
             expectNoSecretIn(zip.getPath("/"));
