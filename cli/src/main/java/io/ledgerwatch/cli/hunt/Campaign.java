@@ -78,6 +78,14 @@ public final class Campaign {
           return null;
         };
     ExecutorService pool = Executors.newFixedThreadPool(settings.jobs);
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  if (!pool.isShutdown()) {
+                    interrupted(out);
+                  }
+                }));
     try {
       for (Future<@Nullable Void> done : pool.invokeAll(Collections.nCopies(settings.jobs, job))) {
         done.get();
@@ -97,6 +105,24 @@ public final class Campaign {
     }
   }
 
+  /** A signal ends the runs that are under way. What they have found by then still counts. */
+  private void interrupted(CampaignFolder out) {
+    ProcessHandle.current().children().forEach(run -> run.onExit().join());
+    synchronized (this) {
+      try {
+        for (RunResult failure : UnlistedRuns.in(out.dir(), charter.seeds(), results).failures()) {
+          failed = true;
+          record(failure, false, out);
+        }
+      } catch (IOException e) {
+        System.err.println("A run has failed, and its result cannot be written: " + e.getMessage());
+      }
+      if (failed) {
+        Runtime.getRuntime().halt(1);
+      }
+    }
+  }
+
   private synchronized OptionalLong next(PrimitiveIterator.OfLong seeds) {
     boolean over =
         (settings.untilFailure && failed)
@@ -110,21 +136,27 @@ public final class Campaign {
     int status = run.execute();
     long millis = Duration.ofNanos(System.nanoTime() - startedAt).toMillis();
     Optional<Report> report = run.report();
+    // A JVM that cannot start exits 1 too, but makes no folder.
+    boolean violated = status == 1 && Files.exists(run.folder());
     RunResult result =
         report
+            .filter(
+                one ->
+                    one.verdict() == Verdict.FAIL
+                        || one.exitStatus() == status
+                        || (one.verdict() == Verdict.INCONCLUSIVE && !violated))
             .map(one -> RunResult.of(run.name(), seed, one, electorate.mayElect(), millis))
             .orElseGet(
                 () ->
                     RunResult.bare(
                         run.name(),
-                        Verdict.INCONCLUSIVE,
+                        violated ? Verdict.FAIL : Verdict.INCONCLUSIVE,
                         seed,
-                        null,
-                        "It ended with status %d and no report; see %s."
+                        violated ? "violation" : null,
+                        "It ended with status %d and no report that says so; see %s."
                             .formatted(status, run.log().getFileName()),
                         millis));
-    // A JVM that cannot start exits 1 too, but makes no folder.
-    if (result.verdict() == Verdict.FAIL || (status == 1 && Files.exists(run.folder()))) {
+    if (result.verdict() == Verdict.FAIL) {
       failed = true;
     }
     report.ifPresent(

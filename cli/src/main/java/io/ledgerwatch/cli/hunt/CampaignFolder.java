@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The files that speak of a whole campaign. */
 public record CampaignFolder(Path dir) {
@@ -22,19 +23,34 @@ public record CampaignFolder(Path dir) {
 
   /** Adds a run's line, and gives it. */
   public String add(Object result) throws IOException {
-    String line = ReportJson.MAPPER.writeValueAsString(result) + "\n";
+    ObjectNode fields = ReportJson.MAPPER.valueToTree(result);
+    String line = fields.put(Results.CAMPAIGN, Results.UNFINISHED) + "\n";
     append(line);
     return line;
   }
 
-  /**
-   * Writes all the others.
-   *
-   * @param lacks why it is inconclusive, beyond what its charter and results show
-   */
+  /** Writes all the others, from the {@link #page}. */
   public CampaignPage show(
       Charter charter, List<RunResult> results, List<RunResult> earlier, List<String> lacks)
       throws IOException {
+    CampaignPage page = page(charter, results, earlier, lacks);
+    RunFolder.replaceDurably(dir.resolve("index.html"), page.html());
+    RunFolder.replaceDurably(dir.resolve("junit.xml"), page.junit(Instant.now()));
+    if (charter.stage() != Charter.Stage.UNFINISHED) {
+      close(page.verdict());
+    }
+    RunFolder.replaceDurably(
+        dir.resolve(Charter.FILE), ReportJson.MAPPER.writeValueAsString(charter));
+    return page;
+  }
+
+  /**
+   * The one place that judges a campaign, for every command.
+   *
+   * @param lacks why it is inconclusive, beyond what its charter and results show
+   */
+  CampaignPage page(
+      Charter charter, List<RunResult> results, List<RunResult> earlier, List<String> lacks) {
     List<String> all = new ArrayList<>(lacks);
     if (lacks.isEmpty() && charter.stage() == Charter.Stage.UNFINISHED) {
       all.add("The campaign has not finished.");
@@ -50,19 +66,14 @@ public record CampaignFolder(Path dir) {
             .map(RunResult::name)
             .filter(name -> Files.exists(dir.resolve(name)))
             .collect(Collectors.toSet());
-    CampaignPage page =
-        new CampaignPage(
-            charter.store(),
-            List.copyOf(results),
-            earlier,
-            charter.leftOut(),
-            all,
-            kept,
-            charter.plan());
-    RunFolder.replace(dir.resolve("index.html"), page.html());
-    RunFolder.replace(dir.resolve("junit.xml"), page.junit(Instant.now()));
-    RunFolder.replace(dir.resolve(Charter.FILE), ReportJson.MAPPER.writeValueAsString(charter));
-    return page;
+    return new CampaignPage(
+        charter.store(),
+        List.copyOf(results),
+        earlier,
+        charter.leftOut(),
+        all,
+        kept,
+        charter.plan());
   }
 
   /** Prints the last words of a campaign. */
@@ -82,6 +93,21 @@ public record CampaignFolder(Path dir) {
 
   private void append(String text) throws IOException {
     Files.writeString(
-        dir.resolve(RESULTS), text, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        dir.resolve(RESULTS),
+        text,
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND,
+        StandardOpenOption.SYNC);
+  }
+
+  /** Puts the verdict in the last line, as the results are often all that is kept of a night. */
+  private void close(Verdict verdict) throws IOException {
+    List<ObjectNode> lines = Results.soFar(dir.resolve(RESULTS), ObjectNode.class);
+    if (!lines.isEmpty()) {
+      lines.get(lines.size() - 1).put(Results.CAMPAIGN, Words.name(verdict));
+      RunFolder.replaceDurably(
+          dir.resolve(RESULTS),
+          lines.stream().map(line -> line + "\n").collect(Collectors.joining()));
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.report.view.CampaignPage;
 import io.ledgerwatch.report.view.RunResult;
 import java.io.File;
 import java.io.IOException;
@@ -66,19 +67,47 @@ public final class CampaignParts {
     return !first.plan().isEmpty();
   }
 
-  /**
-   * Puts their lines and their kept runs in one folder. Of two runs of one seed the worse counts,
-   * so that a second try hides nothing.
-   */
+  /** Puts their lines and their kept runs in one folder. */
   public <T> Whole<T> merge(CampaignFolder out, Class<T> type, Function<T, RunResult> judge)
       throws IOException {
+    Map<Long, Run<T>> bySeed = read(type, judge);
+    for (Run<T> run : bySeed.values()) {
+      var unused = out.add(run.line);
+      copy(run.dir, run.result.name(), out.dir());
+    }
+    return whole(bySeed);
+  }
+
+  /** What `collect` would say of one campaign's folder. Nothing is written. */
+  static CampaignPage pageOf(Path dir) throws IOException {
+    CampaignParts alone = new CampaignParts(List.of(dir));
+    Whole<RunResult> whole = alone.whole(alone.read(RunResult.class, run -> run));
+    return new CampaignFolder(dir).page(whole.charter, whole.lines, List.of(), whole.lacks);
+  }
+
+  /**
+   * Of two runs of one seed the worse counts, so that a second try hides nothing. A part that has
+   * lost results counts as unfinished from here on.
+   */
+  private <T> Map<Long, Run<T>> read(Class<T> type, Function<T, RunResult> judge) {
     Map<Long, Run<T>> bySeed = new TreeMap<>();
     for (Map.Entry<Path, Charter> part : charters.entrySet()) {
       Path file = part.getKey().resolve(CampaignFolder.RESULTS);
-      for (T line : Results.soFar(file, type)) {
+      Seeds seeds = part.getValue().seeds();
+      List<T> lines = new ArrayList<>(Results.soFar(file, type));
+      UnlistedRuns unlisted =
+          UnlistedRuns.in(part.getKey(), seeds, lines.stream().map(judge).toList());
+      boolean cut = Results.lastWord(file).equals(Optional.of(Results.UNFINISHED));
+      if (!unlisted.seeds().isEmpty() || (cut && seeds.stream().findAny().isPresent())) {
+        part.setValue(part.getValue().at(Charter.Stage.UNFINISHED));
+      }
+      // With no plan, a run is meant to fail if a bug was planted in it.
+      if (havePlan()) {
+        unlisted.failures().stream().map(type::cast).forEach(lines::add);
+      }
+      for (T line : lines) {
         RunResult result = judge.apply(line);
-        if (!part.getValue().seeds().has(result.seed())
-            || !result.name().equals("seed-" + result.seed())) {
+        if (!seeds.has(result.seed()) || !result.name().equals("seed-" + result.seed())) {
           throw new UsageException(file + ": " + result.name() + " is no run of this part");
         }
         bySeed.merge(
@@ -87,10 +116,10 @@ public final class CampaignParts {
             BinaryOperator.maxBy(Comparator.comparing(Run::result, RunResult.BY_GRAVITY)));
       }
     }
-    for (Run<T> run : bySeed.values()) {
-      var unused = out.add(run.line);
-      copy(run.dir, run.result.name(), out.dir());
-    }
+    return bySeed;
+  }
+
+  private <T> Whole<T> whole(Map<Long, Run<T>> bySeed) {
     List<String> lacks = lacks(bySeed.keySet());
     Collection<Charter> all = charters.values();
     return new Whole<>(

@@ -66,9 +66,16 @@ public record Charter(
     return new Charter(held, identity, store, plan, notDrawn, mustElect, now);
   }
 
-  /** Each machine may have a cluster of its own, and its files in another place. */
+  /**
+   * Each machine may have a cluster of its own, and its files in another place. The default counts
+   * of nodes follow its cores.
+   */
   private static String identity(Plan plan, Set<String> also) {
     ObjectNode tree = ((ObjectNode) plan.toTree()).without(List.of("seed", "hooks"));
+    tree.withObjectProperty("harness").remove(List.of("worker_nodes", "auditors"));
+    tree.withObjectProperty("store")
+        .remove(
+            plan.store().kind().equals(Plan.Store.DEFAULT_KIND) ? List.of("shards") : List.of());
     for (JsonNode system :
         Stream.concat(Stream.of(tree.get("store")), tree.path("followers").valueStream())
             .toList()) {

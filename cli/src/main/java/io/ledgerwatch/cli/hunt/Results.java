@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.MappingIterator;
@@ -17,6 +18,11 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Reads a campaign's {@code results.jsonl}. */
 public final class Results {
+  /** The field of each line that says how the campaign stands if the file ends there. */
+  static final String CAMPAIGN = "campaign";
+
+  static final String UNFINISHED = "unfinished";
+
   private Results() {}
 
   public static <T> List<T> read(Path file, Class<T> line) {
@@ -27,8 +33,23 @@ public final class Results {
     return results;
   }
 
+  /** None if the campaign ended before its first run did. */
   public static List<RunResult> ofCampaign(Path file) {
-    return read(file, RunResult.class);
+    return lines(file, RunResult.class, false);
+  }
+
+  /**
+   * The campaign's verdict by the file's last line, or {@link #UNFINISHED} if the file is empty or
+   * cut short. Releases up to 0.4.0 gave none.
+   */
+  static Optional<String> lastWord(Path file) {
+    List<ObjectNode> lines;
+    try {
+      lines = read(file, ObjectNode.class);
+    } catch (UsageException emptyOrTorn) {
+      return Optional.of(UNFINISHED);
+    }
+    return lines.get(lines.size() - 1).path(CAMPAIGN).stringValueOpt();
   }
 
   /** Those of a campaign that may have had no run yet, or been killed while it wrote a line. */

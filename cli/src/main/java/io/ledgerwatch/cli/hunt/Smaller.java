@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -26,31 +27,44 @@ final class Smaller {
   private Smaller() {}
 
   /**
-   * The plan up to a moment of its run, with each recurrence as a fault of its own. Victims stay
-   * the same. Only the run can tell when a fault with an {@code after} came.
+   * The plan up to a moment of its run. A fault with an {@code after} depends on those above it, so
+   * they keep their places; below the last, each recurrence becomes a fault of its own. Victims
+   * stay the same. Only the run can tell when a fault with an {@code after} came.
    */
   static Plan until(Plan plan, Duration moment, List<AppliedFault> applied) {
     // The number of a fault's first application is its place in the plan.
-    int reached =
+    Set<Integer> struck =
         applied.stream()
+            .filter(one -> one.atMillis() <= moment.toMillis())
+            .map(AppliedFault::number)
+            .collect(Collectors.toSet());
+    int reached =
+        IntStream.rangeClosed(1, plan.faults().size())
             .filter(
-                one -> one.atMillis() <= moment.toMillis() && one.number() <= plan.faults().size())
-            .mapToInt(AppliedFault::number)
-            .filter(number -> plan.faults().get(number - 1).after() != null)
+                number -> struck.contains(number) && plan.faults().get(number - 1).after() != null)
             .max()
             .orElse(0);
     List<Plan.Fault> faults = new ArrayList<>();
-    for (Plan.Fault fault : timed(plan).toList()) {
+    boolean came = true;
+    for (int i = 0; i < reached; i++) {
+      Plan.Fault fault = plan.faults().get(i);
+      came =
+          struck.contains(i + 1)
+              || (fault.after() == null ? fault.at().compareTo(moment) <= 0 : came);
+      if (came) {
+        faults.add(fault);
+      }
+    }
+    int chained = faults.size();
+    for (Plan.Fault fault : plan.faults().subList(reached, plan.faults().size())) {
       Duration every = Objects.requireNonNullElse(fault.every(), moment.plusSeconds(1));
-      for (Duration at = fault.at(); at.compareTo(moment) <= 0; at = at.plus(every)) {
+      for (Duration at = fault.at();
+          fault.after() == null && at.compareTo(moment) <= 0;
+          at = at.plus(every)) {
         faults.add(at(fault, at));
       }
     }
-    faults.sort(Comparator.comparing(Plan.Fault::at));
-    plan.faults().stream()
-        .limit(reached)
-        .filter(fault -> fault.after() != null)
-        .forEach(faults::add);
+    faults.subList(chained, faults.size()).sort(Comparator.comparing(Plan.Fault::at));
     return with(
         plan, Collections.min(List.of(plan.duration(), moment.plus(AFTER))), plan.bank(), faults);
   }

@@ -8,6 +8,8 @@ import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.ReportJson;
 import io.ledgerwatch.report.RunFigures;
 import io.ledgerwatch.report.Trend;
+import io.ledgerwatch.report.Words;
+import io.ledgerwatch.report.view.CampaignPage;
 import io.ledgerwatch.report.view.RunResult;
 import io.ledgerwatch.report.view.TrendPage;
 import java.io.IOException;
@@ -16,10 +18,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -39,7 +41,7 @@ public final class TrendCommand implements Callable<Integer> {
       arity = "1..*",
       paramLabel = "DIR",
       description =
-          "The folders of runs or campaigns, oldest first. Only report.json or results.jsonl is read.")
+          "The folders of runs or campaigns, oldest first. A report.json or results.jsonl is enough.")
   private List<Path> dirs = new ArrayList<>();
 
   @Option(
@@ -86,29 +88,39 @@ public final class TrendCommand implements Callable<Integer> {
     return trend.regressed() ? Report.OBJECTIVE_MISSED : 0;
   }
 
-  private static Verdict worst(List<RunResult> runs) {
-    return Stream.of(Verdict.FAIL, Verdict.INCONCLUSIVE)
-        .filter(bad -> runs.stream().anyMatch(run -> run.verdict() == bad))
-        .findFirst()
-        .orElse(Verdict.PASS);
+  private static Trend.Folder campaign(Path dir) throws IOException {
+    Path file = dir.resolve(CampaignFolder.RESULTS);
+    CampaignPage page;
+    if (CampaignParts.anyIn(List.of(dir))) {
+      page = CampaignParts.pageOf(dir);
+    } else {
+      List<String> lacks =
+          Results.lastWord(file).filter(word -> !word.equals(Words.name(Verdict.PASS))).stream()
+              .toList();
+      page =
+          new CampaignPage("", Results.ofCampaign(file), List.of(), List.of(), lacks, Set.of(), "");
+    }
+    return new Trend.Folder(
+        dir.toString(),
+        page.verdict(),
+        true,
+        page.results().stream().map(RunResult::figures).toList());
   }
 
   private static boolean isCampaign(Path dir) {
-    return Files.exists(dir.resolve("results.jsonl"));
+    return Files.exists(dir.resolve(CampaignFolder.RESULTS)) || CampaignParts.anyIn(List.of(dir));
   }
 
   private static Trend.Folder read(Path dir) {
-    if (isCampaign(dir)) {
-      List<RunResult> runs = Results.ofCampaign(dir.resolve("results.jsonl"));
-      return new Trend.Folder(
-          dir.toString(), worst(runs), true, runs.stream().map(RunResult::figures).toList());
-    }
-    if (!Files.exists(dir.resolve(Report.FILE))) {
+    if (!isCampaign(dir) && !Files.exists(dir.resolve(Report.FILE))) {
       throw new UsageException(
           dir
               + " is the folder of no run or campaign: it has neither report.json nor results.jsonl");
     }
     try {
+      if (isCampaign(dir)) {
+        return campaign(dir);
+      }
       Report report = Report.read(dir);
       return new Trend.Folder(
           dir.toString(), report.verdict(), false, List.of(RunFigures.of(report)));

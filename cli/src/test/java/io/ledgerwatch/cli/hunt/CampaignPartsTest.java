@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -142,5 +143,56 @@ class CampaignPartsTest {
     PlanFile elsewhere = PLAN.set("store.endpoints=['c:1', 'd:1']");
     assertThat(collect(first, part(elsewhere, "2/2", Charter.Stage.FINISHED, "pass", "pass")))
         .isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9})
+  void aPartThatRanOutOfTimeAndLostItsLastLineIsNoPass(int charactersLeft) throws IOException {
+    Path stopped = part(PLAN, "1/1", Charter.Stage.STOPPED, "pass", "fail");
+    Path file = stopped.resolve("results.jsonl");
+    String lines = Files.readString(file);
+    Files.writeString(file, lines.substring(0, lines.indexOf('\n') + 1 + charactersLeft));
+    assertThat(collect(stopped)).isEqualTo(3);
+    assertThat(collect(out)).isEqualTo(3);
+
+    Files.createFile(
+        Files.createDirectories(stopped.resolve("seed-12/evidence")).resolve("violation-1.zip"));
+    assertThat(collect(stopped)).isOne();
+    assertThat(out.resolve("seed-12/evidence/violation-1.zip")).exists();
+    assertThat(trendOf(stopped)).isEqualTo("fail");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1/1, STOPPED, pass, pass",
+    "1/1, STOPPED, calm, inconclusive",
+    "1/1, UNFINISHED, pass, inconclusive",
+    "1/1, UNFINISHED, , inconclusive",
+    "1/2, STOPPED, pass, inconclusive",
+    "1/2, UNFINISHED, fail, fail"
+  })
+  void trendAgreesWithCollectThoughOnlyTheResultsAreKept(
+      String part, Charter.Stage stage, String run, String verdict) throws IOException {
+    var unused = collect(part(PLAN, part, stage, Stream.ofNullable(run).toArray(String[]::new)));
+    Path kept = Files.createDirectory(dir.resolve("kept"));
+    Files.copy(out.resolve("results.jsonl"), kept.resolve("results.jsonl"));
+    assertThat(List.of(trendOf(out), trendOf(kept))).containsOnly(verdict);
+  }
+
+  @Test
+  void partsMayDifferInTheCountsOfNodesThatFollowTheirCores() throws IOException {
+    PlanFile larger = PLAN.set("harness.worker_nodes=7");
+    Path second = part(larger, "2/2", Charter.Stage.FINISHED, "pass", "fail");
+    assertThat(collect(part("1/2", "pass", "pass"), second)).isOne();
+  }
+
+  private String trendOf(Path night) {
+    Path trend = dir.resolve("trend");
+    var unused =
+        CommandLine.populateCommand(new TrendCommand(), night.toString(), "--out=" + trend).call();
+    return ReportJson.MAPPER
+        .readTree(trend.resolve("trend.json"))
+        .at("/nights/0/verdict")
+        .asString();
   }
 }

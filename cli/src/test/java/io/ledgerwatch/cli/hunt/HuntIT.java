@@ -143,4 +143,24 @@ class HuntIT {
     assertThat(shrink.errors()).contains("report.json");
     assertThat(dir.resolve("small")).doesNotExist();
   }
+
+  @Test
+  void aCampaignThatIsToldToStopKeepsTheViolationOfItsCurrentRun() throws Exception {
+    Files.writeString(
+        dir.resolve("plan.toml"),
+        """
+        duration = "4s"
+        bank = {accounts = 90, total = 90_000}
+        load = {workers = 4, rate = 300}
+        bugs = [{name = "torn-commit", at = "0s"}]
+        hooks.on_violation = 'sleep 50'
+        """);
+    try (Program campaign = Program.start(dir, "campaign plan.toml --seeds 1 --out night")) {
+      Path evidence = dir.resolve("night/seed-1/evidence/violation-1.zip");
+      await().atMost(Program.PATIENCE).until(() -> Files.exists(evidence));
+      campaign.process().destroy();
+      assertThat(campaign.status()).as(campaign.errors()).isOne();
+    }
+    assertThat(dir.resolve("night/junit.xml")).content().contains("failures=\"1\"");
+  }
 }

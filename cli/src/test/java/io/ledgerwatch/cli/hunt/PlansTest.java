@@ -163,4 +163,21 @@ class PlansTest {
         .flatMap(List::stream)
         .forEach(plan -> Preflight.check(PlanFile.of("smaller", plan.toToml()).plan()));
   }
+
+  @Test
+  void aFaultStillFollowsTheOneAboveItInTheFirstTryOfAShrink() {
+    Plan plan =
+        PlanFile.quick()
+            .set("duration=60s")
+            .set(
+                """
+                faults=[{at='4s', action='kill', target='log-1', for='1s'},
+                {after='previous', at='1s', action='kill', target='log-2', for='1s'},
+                {at='2s', action='pause', target='log-3', for='1s', every='5s'}]""")
+            .plan();
+    List<AppliedFault> real = List.of(new AppliedFault(2, "kill", List.of(), 5000, null, ""));
+    assertThat(Smaller.until(plan, Duration.ofSeconds(9), real).faults())
+        .extracting(Plan.Fault::target)
+        .containsExactly("log-1", "log-2", "log-3", "log-3");
+  }
 }

@@ -36,9 +36,10 @@ public record TrendPage(Trend trend) {
 
   /** The verdict whose colour the page takes. */
   public Verdict tone() {
-    return trend.regressed()
+    Verdict last = trend.nights().get(trend.nights().size() - 1).verdict();
+    return trend.regressed() || last == Verdict.FAIL
         ? Verdict.FAIL
-        : trend.comparisons().isEmpty() ? Verdict.INCONCLUSIVE : Verdict.PASS;
+        : trend.comparisons().isEmpty() ? Verdict.INCONCLUSIVE : last;
   }
 
   public String headline() {
