@@ -101,6 +101,15 @@ final class CommitRate {
     return fell || from >= end ? since : from;
   }
 
+  /** When commits have been going on again for as long as a recovered rate must be kept. */
+  int settled(int from) {
+    int now = from;
+    while (now < end && commits[now] == 0) {
+      now++;
+    }
+    return now + KEPT;
+  }
+
   private long second(int from) {
     long sum = 0;
     for (int at = from; at < Math.min(commits.length, from + SECOND); at++) {

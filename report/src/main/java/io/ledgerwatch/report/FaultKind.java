@@ -30,6 +30,10 @@ final class FaultKind {
             .collect(Collectors.joining(" + "));
   }
 
+  static boolean sparesTheStore(AppliedFault fault) {
+    return fault.nodes().stream().map(FaultKind::role).allMatch(HARNESS::contains);
+  }
+
   static boolean isWorker(String node) {
     return role(node).equals("worker");
   }

@@ -72,6 +72,20 @@ class RecoveryTest {
   }
 
   @Test
+  void aStoreThatStaysSlowAfterAFaultMissesItsLatency() {
+    run.serve(10_000, 10, 2000).serve(30_000, 5, 800_000);
+    fault("kill", List.of("member-1"), 9000, 10_000L);
+    assertThat(run.pass().missedObjectives()).singleElement().asString().startsWith("max_p99");
+  }
+
+  @Test
+  void aFaultOfTheHarnessExcusesNoLongSlowness() {
+    run.serve(10_000, 10, 2000).serve(30_000, 5, 800_000).serve(10_000, 10, 2000);
+    fault("kill", List.of("auditor-1"), 9000, 10_000L);
+    assertThat(run.pass().missedObjectives()).singleElement().asString().startsWith("max_p99");
+  }
+
+  @Test
   void aBurstThatMakesUpForAStallDoesNotHideIt() {
     run.serve(10_000, 10, 2000).stop(1000, STORE).serve(100, 110, 2000).serve(10_000, 10, 2000);
     fault("pause", List.of("member-1"), 10_000, 11_000L);

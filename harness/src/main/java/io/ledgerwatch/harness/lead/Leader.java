@@ -192,7 +192,7 @@ public final class Leader {
     advance(current);
     if (facts.phase() == Phase.CLOSING
         || !facts.clean()
-        || facts.clock().loadMillis() >= timer.dueMillis()) {
+        || timer.isOver()) {
       timer.judge(true, current.audit.progress().position());
       timer.requireReading();
       close(current, millis, stalled);

@@ -49,6 +49,9 @@ final class LoadTimer {
   private long ledMillis;
   private long informedMillis;
 
+  /** The run's time from which the load, less the pauses found so far, has been long enough. */
+  private long fullSinceMillis = Long.MAX_VALUE;
+
   LoadTimer(RunSpec spec, FactKeeper keeper, RunTime time, Blackout blackout, LateFaults faults) {
     this.blackout = blackout;
     this.faults = faults;
@@ -58,8 +61,17 @@ final class LoadTimer {
     finder = new PauseFinder(spec);
   }
 
+  /**
+   * Whether the load has lasted long enough, and transfers committed to its end. Load does not end
+   * inside an outage, as nothing would measure the rest of that.
+   */
+  boolean isOver() {
+    RunClock clock = keeper.facts().clock();
+    return clock.loadMillis() >= dueMillis() && finder.committedUntil(fullSinceMillis, clock.told(Effort.NONE).effort());
+  }
+
   /** The time under load after which the run closes, as far as is known now. */
-  long dueMillis() {
+  private long dueMillis() {
     Duration more = unread().isPresent() ? spec.maxPause() : Duration.ZERO;
     return faults.needLoad() ? Long.MAX_VALUE : spec.duration().plus(more).toMillis();
   }
@@ -119,6 +131,7 @@ final class LoadTimer {
         new PauseFinder.Sight(
             clock.elapsedMillis(), unled ? UNLED : hindrance, ledMillis > HEARING_MILLIS);
     PauseFinder.Found found = finder.find(recent, clock.pauses(), sight);
+    fullSinceMillis = found.loadMillis() < dueMillis() ? Long.MAX_VALUE : Math.min(fullSinceMillis, clock.elapsedMillis());
     if (!found.settled().pauses().isEmpty()) {
       keeper.learn(Facts.of(new Stoppages(found.settled().pauses())));
     }

@@ -114,6 +114,11 @@ public final class PauseFinder {
         told - paused - until(told, later.pauses));
   }
 
+  /** Whether it is known that a gap between commits, if one was open at this time, has ended. */
+  public boolean committedUntil(long millis, Effort effort) {
+    return millis - Spans.LEAST_GAP_MILLIS - turnsMillis <= effort.commits().end();
+  }
+
   /** Only an acknowledgement parts two outages, wherever a slow commit may have been. */
   private static void addOutages(Gap barren, Effort effort, Stops into) {
     List<Gap> silent = effort.answers().gapsUntil(barren.to());

@@ -51,7 +51,13 @@ class OutageSimulationTest {
     Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.WORKERS_STARVE));
   }
 
+  @Test
+  void oneThatBeginsShortlyBeforeTheLoadIsDueToEndCountsWhole() {
+    Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.LOAD_ENDS));
+  }
+
   private enum Trouble {
+    LOAD_ENDS,
     /** The store is never out, but the workers run for only a moment in every 400 ms. */
     WORKERS_STARVE,
     /** The store is back after 900 ms, but what was sent meanwhile fails only after 3 s. */
@@ -82,9 +88,10 @@ class OutageSimulationTest {
 
     @Override
     void plan() {
+      long from = trouble == Trouble.LOAD_ENDS ? Specs.LOAD.toMillis() - 2500 : 1000;
       underLoad(
-          1000,
-          1500,
+          from,
+          from + 500,
           () -> {
             if (trouble == Trouble.WORKERS_STARVE) {
               spec.workerNodes().forEach(node -> starve(world.node(node)));
@@ -92,7 +99,7 @@ class OutageSimulationTest {
             }
             out = true;
             String leader = leader().orElseThrow();
-            if (!trouble.hangs()) {
+            if (!trouble.hangs() && trouble != Trouble.LOAD_ENDS) {
               after(6000, () -> strike(leader));
             }
             after(outMillis(), () -> out = false);
