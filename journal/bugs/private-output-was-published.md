@@ -4,7 +4,7 @@
 
 **Cause.** On a user's cluster, commands wrote to the member's own log, which the report quotes and the evidence copies. The same mistake stood in a second place: the last line of a failed command or hook was quoted in the run's reasons.
 
-**Fix.** Every command writes to `NODE-commands.log`, which nothing reads. A failure gives the exit status and the path of that log.
+**Fix.** What `store.commands.logs` fetches goes to `NODE-fetched.log`, and only that is quoted or copied. A failure gives the exit status and the path of that log.
 
 **Cost.** To see why a command failed, one must open its log.
 

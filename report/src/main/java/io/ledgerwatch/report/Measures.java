@@ -119,7 +119,8 @@ final class Measures {
     }
     // A store that stays slow is not recovering, nor has it much to recover from if it was not hit.
     int settled = rate.settled(until + CommitRate.SECOND);
-    int excused = back < 0 ? settled : FaultKind.sparesTheStore(fault) ? Math.min(back, settled) : back;
+    int excused =
+        back < 0 ? settled : FaultKind.sparesTheStore(fault) ? Math.min(back, settled) : back;
     Trouble trouble = new Trouble(from, Math.max(until, excused) + CATCHING_UP, into);
     for (int minute = from / MINUTE; minute <= trouble.to / MINUTE; minute++) {
       troubles.computeIfAbsent(minute, any -> new ArrayList<>()).add(trouble);

@@ -12,6 +12,7 @@ import io.ledgerwatch.report.Words;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -46,7 +47,8 @@ public record Dues(Plan plan, Path dir, Deeds deeds) {
   }
 
   /** What the auditors' pass lacks besides: each fault applied, and no application unheard of. */
-  public List<Reason> unproven() {
+  public List<Reason> unproven(long loadMillis) {
+    Map<Integer, String> shares = HostShares.missing(plan, deeds, loadMillis);
     List<Reason> reasons = new ArrayList<>();
     boolean explained =
         deeds.reasons().stream().anyMatch(reason -> reason.code() == ReasonCode.FAULT_FAILED);
@@ -59,6 +61,8 @@ public record Dues(Plan plan, Path dir, Deeds deeds) {
             failed(
                 "%s recurs, and the first host left before it was over, so it may still be in force. %s"
                     .formatted(name(index, fault), remedy(fault))));
+      } else if (shares.containsKey(index) && !explained) {
+        reasons.add(failed(shares.get(index)));
       }
     }
     return reasons;

@@ -11,6 +11,7 @@ import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Supervisor;
 import io.ledgerwatch.harness.facts.Deed;
+import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.report.AppliedFault;
 import java.io.IOException;
 import java.time.Instant;
@@ -124,6 +125,9 @@ public final class Injector implements AutoCloseable {
             ReadyCommand.of(plan, folder).filter(any -> runsCommands));
     holds = new Holds(vigils, operations::remark);
     cues = new Cues(plan, schedule, vigils, listener.unwell());
+    if (plan.fleet() != null) {
+      book.note(Deeds.of(Deeds.Step.SKIPS_ARE_TOLD));
+    }
   }
 
   /** Takes how long every host was down, in all. Faults that fell due then are still to come. */
@@ -146,18 +150,20 @@ public final class Injector implements AutoCloseable {
       boolean recurs =
           !begun.add(missed.index()) || book.known().applied().contains(missed.index());
       Episode episode = asRecorded(missed);
-      if (book.of(episode.number()).isEmpty()) {
-        // Who led then is not known, no copy was taken, and a user's action is not made up for.
-        if (episode.nodes().isEmpty()
-            || episode.action() == Action.RESTORE
-            || (recurs && episode.action() == Action.NAMED)) {
-          continue;
-        }
-      } else if (episode.untilMillis() <= nowMillis && !operations.isOver(episode)) {
+      boolean untouched = book.of(episode.number()).values().stream().allMatch(Deed::wasSkipped);
+      if (!untouched && episode.untilMillis() <= nowMillis && !operations.isOver(episode)) {
         over.add(episode);
       }
-      if (episode.untilMillis() > nowMillis) {
+      // Who led then is not known, no copy was taken, and a user's action is not made up for.
+      boolean tooLate =
+          untouched
+              && (episode.nodes().isEmpty()
+                  || episode.action() == Action.RESTORE
+                  || (recurs && episode.action() == Action.NAMED));
+      if (episode.untilMillis() > nowMillis && !tooLate) {
         begin(episode);
+      } else {
+        operations.skip(episode);
       }
     }
     over.forEach(episode -> operations.end(episode, inForce));

@@ -176,6 +176,17 @@ final class Operations implements AutoCloseable {
         answers -> began(episode, deeds, answers));
   }
 
+  /** Writes down that this host came back too late for its part, so that it does not owe that. */
+  void skip(Episode episode) {
+    Set<String> begun = book.of(episode.number()).keySet();
+    book.note(
+        Deeds.of(
+            episode.nodes().stream()
+                .filter(node -> victims.names().contains(node) && !begun.contains(node))
+                .map(node -> episode.deed(node, episode.atMillis()).endedAt(episode.atMillis()))
+                .toList()));
+  }
+
   /** Whether this launcher's part in it was ended already, by an earlier one. */
   boolean isOver(Episode episode) {
     List<Deed> own =

@@ -65,7 +65,7 @@ final class StoreCommands {
     for (Servers.Server server :
         Servers.of(connected ? Wiring.read(folder).settings() : plan.store().settings()).all()) {
       String name = server.node().name();
-      Target target = new Target(name, server.arguments(), Map::of, logOf(name));
+      Target target = new Target(name, server.arguments(), Map::of, folder.log(name));
       members.put(name, new CommandVictim(this, book, target));
     }
     return members;
@@ -82,12 +82,8 @@ final class StoreCommands {
             () ->
                 Map.of(
                     "LEDGERWATCH_PID", Long.toString(pid.getAsLong()), "LEDGERWATCH_DATA", dataDir),
-            logOf(name)));
-  }
-
-  /** Apart from the node's own log, which is quoted in the report and copied into the evidence. */
-  private Path logOf(String node) {
-    return folder.log(node + "-commands");
+            // The node's own log is quoted in the report, and copied into the evidence.
+            folder.log(name + "-commands")));
   }
 
   Effect effect(Deed deed) {

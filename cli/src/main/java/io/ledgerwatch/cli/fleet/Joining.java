@@ -15,6 +15,7 @@ import io.ledgerwatch.cli.plan.UsageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,16 +56,21 @@ public final class Joining {
    * @param pause waits before they are asked again, and says whether to go on
    * @throws UsageException if this host must take no part
    */
-  public Optional<Identity> await(Duration limit, BooleanSupplier pause) {
-    long deadline = System.nanoTime() + limit.toNanos();
+  public Optional<Identity> await(Duration limit, BooleanSupplier pause) throws IOException {
     Wiring wiring = Wiring.read(folder);
     Optional<Identity> kept = Identity.read(folder);
+    Arrival arrival = Arrival.of(folder, Objects.requireNonNull(plan.fleet()), host);
+    Duration left = kept.isPresent() ? limit : arrival.timeLeft(limit, Instant.now());
+    long deadline = System.nanoTime() + left.toNanos();
     try (Lobby lobby = new Lobby(wiring, host)) {
       Panel panel = Panel.of(founder(wiring), lobby.hostsWithNodes());
       Entrance entrance =
           new Entrance(panel, host, Identity.digest(plan), kept, this::askStore, this::found);
       do {
         Map<String, Greeting> heard = lobby.ask(panel.hosts());
+        if (kept.isEmpty()) {
+          arrival.requireLatest();
+        }
         Optional<Identity> run = entrance.hear(heard);
         if (run.isPresent()) {
           return run;

@@ -56,7 +56,9 @@ public final class OneRun {
     Optional<Instant> lastWord =
         inside.stream().flatMap(host -> host.lastWord().stream()).max(Comparator.naturalOrder());
     for (Host host : hosts.stream().filter(tookPart.negate()).toList()) {
-      Instant begun = Instant.ofEpochMilli(host.folder().plan().toFile().lastModified());
+      Instant begun =
+          Arrival.timeOf(host.folder())
+              .orElse(Instant.ofEpochMilli(host.folder().plan().toFile().lastModified()));
       if (2 * inside.size() <= hosts.size() || lastWord.filter(begun::isAfter).isPresent()) {
         throw new UsageException(
             "%s took no part in the run of %s; give only the folders of one run"

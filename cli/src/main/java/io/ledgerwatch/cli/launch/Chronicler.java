@@ -62,7 +62,8 @@ final class Chronicler implements AutoCloseable {
     chronicle = reporter.chronicle();
     spec = deployment.topology().spec(deployment.plan());
     for (String node : deployment.topology().names(Node.Role.MEMBER)) {
-      offsets.put(node, deployment.folder().log(node).toFile().length());
+      offsets.put(
+          node, FetchedLog.toQuote(deployment.plan(), deployment.folder(), node).toFile().length());
     }
     Plan plan = deployment.plan();
     fetched =
@@ -163,7 +164,7 @@ final class Chronicler implements AutoCloseable {
 
   /** Takes the whole lines after an offset, and gives the offset after them. */
   private long readLog(String node, long offset) {
-    Path log = deployment.folder().log(node);
+    Path log = FetchedLog.toQuote(deployment.plan(), deployment.folder(), node);
     long size = log.toFile().length();
     if (size <= offset) {
       return size;

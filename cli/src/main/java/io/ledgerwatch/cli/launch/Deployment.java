@@ -10,6 +10,7 @@ import io.ledgerwatch.audit.copy.Copies;
 import io.ledgerwatch.cli.doctor.Doctor;
 import io.ledgerwatch.cli.fault.Equipment;
 import io.ledgerwatch.cli.fault.StoreControl;
+import io.ledgerwatch.cli.fleet.Arrival;
 import io.ledgerwatch.cli.fleet.Joining;
 import io.ledgerwatch.cli.node.Holder;
 import io.ledgerwatch.cli.node.Identity;
@@ -108,6 +109,9 @@ public final class Deployment implements AutoCloseable {
     followers = Stream.concat(store.follower().stream(), plan.followers().stream()).toList();
 
     if (!Files.exists(named.state())) {
+      if (host != null) {
+        Arrival.of(named, Objects.requireNonNull(plan.fleet()), host).announce();
+      }
       site.checkPorts();
     }
     rejoined = FolderClaim.take(named, plan, host);

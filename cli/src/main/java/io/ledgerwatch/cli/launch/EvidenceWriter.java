@@ -100,7 +100,8 @@ final class EvidenceWriter {
             .distinct()
             .toList();
     for (String node : nodes) {
-      List<String> lines = Shell.lastLines(folder.log(node), LOG_LINES / nodes.size());
+      List<String> lines =
+          Shell.lastLines(FetchedLog.toQuote(plan, folder, node), LOG_LINES / nodes.size());
       if (!lines.isEmpty()) {
         context.put("logs/" + node + ".log", String.join("\n", lines) + "\n");
       }

@@ -39,6 +39,7 @@ final class FetchedLog {
   private final String script;
   private final RunFolder folder;
   private final String node;
+  private final Path log;
   private final List<String> arguments;
   private final Duration limit;
   private final Consumer<String> warn;
@@ -54,8 +55,17 @@ final class FetchedLog {
     this.warn = warn;
     script = plan.question(Effect.LOGS).orElseThrow();
     node = member.node().name();
+    log = toQuote(plan, folder, node);
     arguments = member.arguments();
     since = Instant.now();
+  }
+
+  /**
+   * What a node itself has logged, which a report may pass on. For a member that the user runs, the
+   * log of its name has the private output of the plan's commands.
+   */
+  static Path toQuote(Plan plan, RunFolder folder, String node) {
+    return folder.log(plan.store().endpoints().isEmpty() ? node : node + "-fetched");
   }
 
   /** A log proves nothing, so a command that fails costs one warning, and no verdict. */
@@ -90,7 +100,6 @@ final class FetchedLog {
   }
 
   private void append(List<String> lines) throws IOException {
-    Path log = folder.log(node);
     Files.write(log, List.of(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     // A server may log a secret that the run does not know.
     Files.setPosixFilePermissions(log, PosixFilePermissions.fromString("rw-------"));

@@ -204,7 +204,7 @@ public final class Launcher {
     objections.addAll(dues.inForce(own));
     List<Reason> others = new ArrayList<>(dues.inForce(own.negate()));
     boolean passed = watch != null && watch.passed();
-    others.addAll(passed ? dues.unproven() : List.of());
+    others.addAll(passed ? dues.unproven(reporter().current().progress().loadMillis()) : List.of());
     if (plan.fleet() != null && interrupt.happened()) {
       // The other hosts have not been heard out, and may yet do all that they owe.
       others.stream().findAny().ifPresent(any -> objections.add(Interrupt.REASON));

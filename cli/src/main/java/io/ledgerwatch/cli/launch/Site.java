@@ -9,6 +9,7 @@ import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Spelling;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.wire.Tls;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
@@ -42,6 +43,7 @@ record Site(
     Duration pollPeriod,
     Duration linger) {
   private static final Duration CLOSE_POLL = Duration.ofMillis(200);
+  private static final Duration GIVING_WAY = Duration.ofSeconds(5);
   private static final int SMALL_FLEET = 40;
   private static final long POLL_MILLIS_PER_HOST = 5;
 
@@ -70,11 +72,15 @@ record Site(
         Duration.ZERO);
   }
 
-  /** A fleet's ports are fixed by the plan, so they may be taken. */
+  /**
+   * A fleet's ports are fixed by the plan, so they may be taken, if only by a launcher that is
+   * giving way.
+   */
   void checkPorts() {
+    long deadline = System.nanoTime() + (host == null ? 0 : pollPeriod.plus(GIVING_WAY).toNanos());
     for (Node node : nodes) {
       int port = address(node).port();
-      if (!Ports.isFree(bind, port)) {
+      if (!Shell.await(() -> Ports.isFree(bind, port), deadline)) {
         throw new UsageException(
             "cannot listen on %s: the port is taken (change fleet.base_port), or %s is not this machine"
                 .formatted(new Address(bind, port), host));

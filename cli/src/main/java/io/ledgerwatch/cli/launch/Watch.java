@@ -213,7 +213,8 @@ final class Watch {
     if (site.host() != null) {
       exchange.linger(
           () ->
-              !dues().inForce(node -> true).isEmpty() || (passed() && !dues().unproven().isEmpty()),
+              !dues().inForce(node -> true).isEmpty()
+                  || (passed() && !dues().unproven(state().orElseThrow().loadMillis()).isEmpty()),
           interrupt);
     }
     // Whoever is interrupted has not heard the other hosts out.

@@ -122,6 +122,11 @@ public record RunFolder(Path root, Path way) {
     return namedState().resolve("pids");
   }
 
+  /** Holds the time at which a fleet's host first waited for its run. */
+  public Path arrived() {
+    return state().resolve("arrived");
+  }
+
   /** Holds the mark of the run for which this host has claimed a real store's prefix. */
   public Path claimed() {
     return state().resolve("claimed");

@@ -233,16 +233,6 @@ public final class OwingRuns {
   }
 
   private static Path dir() {
-    // Java's user.home comes from the password file, where a service account has none.
-    return folderIn("XDG_STATE_HOME")
-        .orElse(
-            folderIn("HOME")
-                .orElse(Path.of("/", System.getProperty("user.home")))
-                .resolve(".local/state"))
-        .resolve("ledgerwatch/owing");
-  }
-
-  private static Optional<Path> folderIn(String variable) {
-    return Optional.ofNullable(System.getenv(variable)).map(Path::of).filter(Path::isAbsolute);
+    return UserState.dir().resolve("owing");
   }
 }

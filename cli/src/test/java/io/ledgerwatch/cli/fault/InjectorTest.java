@@ -303,13 +303,16 @@ class InjectorTest {
     injector.joinAt(5000, 9000);
     advance(injector, 9000);
     assertThat(reported).isEmpty();
-    assertThat(dues().unproven()).hasSize(2);
+    assertThat(dues().unproven(10_000)).hasSize(2);
 
     book.note(Deeds.of(List.of(Deed.begun(1, 2, "log-2", 9001, 0).seen(""))));
     advance(injector, 10_000);
     assertThat(reported)
         .containsExactly(new AppliedFault(2, "kill", List.of("log-2"), 9001, null, ""));
-    assertThat(dues().unproven()).singleElement().asString().contains("faults[0]", "not applied");
+    assertThat(dues().unproven(10_000))
+        .singleElement()
+        .asString()
+        .contains("faults[0]", "not applied");
   }
 
   @Test
@@ -360,7 +363,7 @@ class InjectorTest {
     assertThat(folder.log("member-1")).hasContent("1\n3\n5\n7\n9");
     assertThat(folder.log("member-2")).hasContent("1\nresumed");
     assertThat(dues().inForce(node -> true)).isEmpty();
-    assertThat(dues().unproven()).isEmpty();
+    assertThat(dues().unproven(10_000)).isEmpty();
     assertThat(failed).isEmpty();
   }
 
@@ -410,7 +413,7 @@ class InjectorTest {
   }
 
   @Test
-  void aCommandThatFailsIsToldWithItsFaultAndItsOwnWords() throws IOException {
+  void aCommandThatFailsIsToldWithItsFaultAndTheLogOfItsOwnWords() throws IOException {
     try (Injector injector =
         start(
             """
@@ -429,12 +432,14 @@ class InjectorTest {
           .satisfiesExactly(
               text ->
                   assertThat(text)
-                      .contains("kill member-1 at 1s", "not applied", "status 4", "expired key"),
+                      .contains("kill member-1 at 1s", "not applied", "status 4", "member-1.log")
+                      .doesNotContain("expired key"),
               text ->
                   assertThat(text)
                       .contains("pause member-2 at 1s", "not ended", "commands.resume"));
       assertThat(reported)
           .containsExactly(new AppliedFault(2, "pause", List.of("member-2"), 1000, null, ""));
+      assertThat(folder.log("member-1")).content().contains("expired key");
       assertThat(injector.neverBegun()).singleElement().asString().contains("faults[2]");
     }
   }
@@ -614,7 +619,7 @@ class InjectorTest {
     }
     assertThat(dir.resolve("undone")).exists();
     assertThat(reported).isEmpty();
-    assertThat(dues().unproven()).singleElement().asString().contains("was not applied");
+    assertThat(dues().unproven(10_000)).singleElement().asString().contains("was not applied");
   }
 
   @Test

@@ -42,7 +42,7 @@ class FetchedLogTest {
   }
 
   private Path log() {
-    return dir.resolve("logs/member-2.log");
+    return dir.resolve("logs/member-2-fetched.log");
   }
 
   @Test

@@ -82,7 +82,7 @@ class SecretsIT {
           PLAN.formatted(store.address())
               + """
               hooks.on_violation = '''
-              until grep -q later run/logs/member-1-commands.log; do sleep 0.1; done
+              until grep -q later run/logs/member-1.log; do sleep 0.1; done
               %1$s'''
               store.commands.blurt = '''
               etcdctl --endpoints "$1" put ledgerwatch/account/0000000007 99999
@@ -115,12 +115,12 @@ class SecretsIT {
         shown += launcher.expect(1);
       }
 
-      assertThat(shown).contains("member-1-commands.log").doesNotContain(WORD, FETCHED);
+      assertThat(shown).contains("member-1.log").doesNotContain(WORD, FETCHED);
       assertThat(commandLines)
           .anyMatch(line -> line.contains("auditor"))
           .noneMatch(line -> line.contains(WORD));
       assertThat(dir.resolve("run/logs/on_violation.log")).content().contains("VAULT_TOKEN=***");
-      assertThat(dir.resolve("run/logs/member-1-commands.log"))
+      assertThat(dir.resolve("run/logs/member-1.log"))
           .content()
           .contains("later ***", "blurted***", FETCHED);
       assertThat(dir.resolve("run/evidence/violation-1.zip")).exists();

@@ -67,6 +67,11 @@ public record Deed(
         greater(detail, other.detail));
   }
 
+  /** Whether it is over without having taken effect, as when its host was away at its time. */
+  public boolean wasSkipped() {
+    return !applied && untilMillis != null;
+  }
+
   long latestMillis() {
     return Objects.requireNonNullElse(untilMillis, atMillis);
   }

@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  * judge it.
  *
  * @param deeds as a launcher writes its own down. A merge turns them into applications
- * @param applications the latest, and for each fault and node the last that a command has to end
+ * @param applications the latest, the first of each fault, and for each fault and node the last
+ *     that a command has to end
  * @param applied the index of each of the plan's faults that has taken effect at least once
  * @param pulse grows while a launcher is still applying a fault, so that the close waits for it, or
  *     still ending its faults, so that the other launchers do
@@ -45,6 +46,8 @@ public record Deeds(
     /** The first host has faults that need load, however long they take. */
     LOAD_NEEDED,
     LOAD_RELEASED,
+    /** A host that rejoins tells of the faults that it skips. Releases up to 0.4.0 did not. */
+    SKIPS_ARE_TOLD,
     HOOK_BEGUN,
     HOOK_ENDED,
     /** A launcher has seen the end, and has given all of its reasons. */
@@ -74,7 +77,9 @@ public record Deeds(
     Collection<Application> every = byNumber(all).values();
     Stream<Application> latest = every.stream().sorted(LATEST_FIRST).limit(MAX_LATEST);
     Map<Integer, Application> kept = new TreeMap<>();
-    Stream.concat(latest, lastToEnd(every).keySet().stream())
+    Stream<Application> first = every.stream().filter(one -> one.number() == one.fault() + 1);
+    Stream.of(latest, first, lastToEnd(every).keySet().stream())
+        .flatMap(some -> some)
         .forEach(one -> kept.put(one.number(), one));
     return new Deeds(
         List.of(),
@@ -96,6 +101,16 @@ public record Deeds(
                 last.getValue().minus(last.getKey().undone()).names().stream()
                     .map(last.getKey()::on))
         .toList();
+  }
+
+  /** A recurrence that was due by this time may no longer be among the applications. */
+  public long forgottenThroughMillis() {
+    return applications.stream()
+        .sorted(LATEST_FIRST)
+        .skip(MAX_LATEST - 1)
+        .mapToLong(Application::latestMillis)
+        .findFirst()
+        .orElse(-1);
   }
 
   public Deeds beat() {

@@ -190,9 +190,7 @@ public final class Leader {
     }
     Work current = workFrom(progress);
     advance(current);
-    if (facts.phase() == Phase.CLOSING
-        || !facts.clean()
-        || timer.isOver()) {
+    if (facts.phase() == Phase.CLOSING || !facts.clean() || timer.isOver()) {
       timer.judge(true, current.audit.progress().position());
       timer.requireReading();
       close(current, millis, stalled);

@@ -67,7 +67,8 @@ final class LoadTimer {
    */
   boolean isOver() {
     RunClock clock = keeper.facts().clock();
-    return clock.loadMillis() >= dueMillis() && finder.committedUntil(fullSinceMillis, clock.told(Effort.NONE).effort());
+    return clock.loadMillis() >= dueMillis()
+        && finder.committedUntil(fullSinceMillis, clock.told(Effort.NONE).effort());
   }
 
   /** The time under load after which the run closes, as far as is known now. */
@@ -131,7 +132,10 @@ final class LoadTimer {
         new PauseFinder.Sight(
             clock.elapsedMillis(), unled ? UNLED : hindrance, ledMillis > HEARING_MILLIS);
     PauseFinder.Found found = finder.find(recent, clock.pauses(), sight);
-    fullSinceMillis = found.loadMillis() < dueMillis() ? Long.MAX_VALUE : Math.min(fullSinceMillis, clock.elapsedMillis());
+    fullSinceMillis =
+        found.loadMillis() < dueMillis()
+            ? Long.MAX_VALUE
+            : Math.min(fullSinceMillis, clock.elapsedMillis());
     if (!found.settled().pauses().isEmpty()) {
       keeper.learn(Facts.of(new Stoppages(found.settled().pauses())));
     }

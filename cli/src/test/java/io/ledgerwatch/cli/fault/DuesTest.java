@@ -1,0 +1,55 @@
+package io.ledgerwatch.cli.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.PlanFile;
+import io.ledgerwatch.harness.facts.Deed;
+import io.ledgerwatch.harness.facts.Deeds;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Three hosts pause their log nodes from 2 s to 3 s, and again every 10 s. */
+class DuesTest {
+  private static final Plan PLAN =
+      PlanFile.of(
+              "plan",
+              """
+              bank.accounts = 100
+              fleet.hosts = ["a", "b", "c"]
+              faults = [{at = "2s", action = "pause", target = "log", for = "1s", every = "10s"}]
+              """)
+          .plan();
+
+  private final Deed first = begun("log-1").seen("").endedAt(3000);
+  private final Deed second = begun("log-2").seen("").endedAt(3000);
+
+  @Test
+  void aHostThatIsGoneOwesItsShareOfAFault() {
+    assertThat(unproven(9000, first, second)).contains("was not applied", "log-3");
+    assertThat(unproven(9000, first, second, begun("log-3").seen("")))
+        .contains("was not ended", "log-3");
+  }
+
+  @Test
+  void oneThatCameBackTooLateOwesOnlyTheRecurrences() {
+    Deed skipped = begun("log-3").endedAt(2000);
+    assertThat(unproven(13_000, first, second, skipped)).isEmpty();
+    assertThat(unproven(19_000, first, second, skipped)).contains("was not applied");
+  }
+
+  private static Deed begun(String node) {
+    return Deed.begun(0, 1, node, 2000, 0);
+  }
+
+  private static String unproven(long loadMillis, Deed... deeds) {
+    Dues dues =
+        new Dues(
+            PLAN,
+            Path.of("run"),
+            Deeds.of(Deeds.Step.SKIPS_ARE_TOLD).merge(Deeds.of(List.of(deeds))));
+    return String.join(" ", dues.unproven(loadMillis).stream().map(Reason::text).toList());
+  }
+}
