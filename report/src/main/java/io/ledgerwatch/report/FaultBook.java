@@ -85,6 +85,7 @@ final class FaultBook {
     measures = latest;
     recordsWhole =
         latest.committed() > 0
+            && !latest.lacksAWorker()
             && latest.committed()
                     + (double) counted.perSecond() * SECONDS_LOST_TO_A_FAULT * (ofWorkers + 1)
                 >= WHOLE_SHARE * (counted.committed() - counted.wereUnknown());

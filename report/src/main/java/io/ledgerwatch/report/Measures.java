@@ -40,6 +40,7 @@ final class Measures {
 
   private final BitSet troubled = new BitSet();
   private final long stretchMillis;
+  private final boolean lacksAWorker;
 
   /**
    * Reads the records twice.
@@ -53,6 +54,7 @@ final class Measures {
         new WorkerRecords(
             () -> records.tenths().get().filter(tenth -> tenth.millis() <= latestMillis),
             records.extent());
+    lacksAWorker = records.extent() == WorkerRecords.Extent.TOO_FEW_WORKERS;
     sound.forEach(rate::add);
     BitSet starts = new BitSet();
     faults.forEach(fault -> starts.set(tenth(fault.atMillis())));
@@ -61,6 +63,11 @@ final class Measures {
         .forEach(fault -> time(fault, starts, listed.contains(fault.number())));
     stretchMillis = 1000L * (1 + rate.end() / CommitRate.SECOND / Timeline.MAX_SAMPLES);
     sound.forEach(this::sort);
+  }
+
+  /** The count of commits need not show that: the slower a worker node, the fewer it has. */
+  boolean lacksAWorker() {
+    return lacksAWorker;
   }
 
   long committed() {

@@ -15,6 +15,8 @@ public record WorkerRecords(Supplier<Stream<Tenth>> tenths, Extent extent) {
   /** Whose they should be. */
   public enum Extent {
     ALL_WORKERS,
+    /** They should be those of all, and some worker node has none. */
+    TOO_FEW_WORKERS,
     /** Those of one host of a fleet. */
     SOME_WORKERS,
     NO_WORKER

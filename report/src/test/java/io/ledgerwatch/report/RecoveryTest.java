@@ -183,6 +183,18 @@ class RecoveryTest {
   }
 
   @Test
+  void aWorkerWithNoRecordsMeetsNoObjectiveHoweverFewItsCommits() {
+    run.serve(20_000, 10, 2000);
+    run.measure(WorkerRecords.Extent.ALL_WORKERS);
+    assertThat(run.reporter.current().missedObjectives()).isEmpty();
+    run.measure(WorkerRecords.Extent.TOO_FEW_WORKERS);
+    assertThat(run.reporter.current().missedObjectives())
+        .singleElement()
+        .asString()
+        .contains("records are missing");
+  }
+
+  @Test
   void missingRecordsMeetNoObjectiveAndTimeNoRecovery() {
     run.serve(20_000, 10, 2000).second(1000);
     fault("kill", List.of("member-1"), 10_000, 11_000L);

@@ -1,13 +1,12 @@
 package io.ledgerwatch.cli.launch;
 
-import io.ledgerwatch.cli.node.Survivors;
+import io.ledgerwatch.cli.node.WorkerFiles;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.report.Reporter;
 import io.ledgerwatch.report.WorkerRecords;
 import io.ledgerwatch.wire.Threads;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +36,7 @@ final class Measurer implements AutoCloseable {
         workers == deployment.plan().harness().workerNodes()
             ? WorkerRecords.Extent.ALL_WORKERS
             : workers == 0 ? WorkerRecords.Extent.NO_WORKER : WorkerRecords.Extent.SOME_WORKERS;
-    records = Survivors.records(List.of(deployment.folder()), extent);
+    records = WorkerFiles.in(deployment.folder(), extent);
     rest(LEAST_REST_NANOS);
   }
 

@@ -8,7 +8,7 @@ import io.ledgerwatch.audit.Pace;
 import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.cli.node.RunFolder;
-import io.ledgerwatch.cli.node.Survivors;
+import io.ledgerwatch.cli.node.WorkerFiles;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.Topology;
@@ -80,7 +80,7 @@ class NightOfOutagesTest {
     }
     pass(5000, true);
     poll(reporter, folder);
-    reporter.measure(Survivors.records(List.of(folder), WorkerRecords.Extent.ALL_WORKERS));
+    reporter.measure(WorkerFiles.in(folder, WorkerRecords.Extent.ALL_WORKERS));
     new ReportFiles(dir).show(reporter.finish(List.of()));
 
     Report report = Report.read(dir);
