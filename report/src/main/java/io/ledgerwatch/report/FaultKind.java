@@ -31,7 +31,11 @@ final class FaultKind {
   }
 
   static boolean sparesTheStore(AppliedFault fault) {
-    return fault.nodes().stream().map(FaultKind::role).allMatch(HARNESS::contains);
+    return fault.nodes().stream().allMatch(FaultKind::isHarness);
+  }
+
+  static boolean isHarness(String node) {
+    return HARNESS.contains(role(node));
   }
 
   static boolean isWorker(String node) {

@@ -1,5 +1,6 @@
 package io.ledgerwatch.report;
 
+import java.util.Set;
 import io.ledgerwatch.audit.Outage;
 import java.util.Collection;
 import java.util.Collections;
@@ -23,6 +24,8 @@ final class OutageBook {
 
   /** For so long after a cut, workers may only be waiting for calls that it swallowed. */
   private static final long TIMEOUT_MILLIS = 5000;
+
+  private static final Set<String> STOPS = Set.of("pause", "kill", "power-loss", "wipe", "restore", "corrupt");
 
   private final NavigableMap<Long, Outage> outages = new TreeMap<>();
   private boolean overflowed;
@@ -54,10 +57,38 @@ final class OutageBook {
     excuse(all, faults, workerNodes, Outage.Cause.UNKNOWN);
     excuse(
         all,
-        faults.stream().filter(AppliedFault::cutsOff).toList(),
+        Stream.concat(faults.stream().filter(AppliedFault::cutsOff), stopsDuringCuts(faults)).toList(),
         workerNodes,
         Outage.Cause.STORE);
     return all;
+  }
+
+  /**
+   * While the workers stand still, only a leader's failed heartbeats speak against the store, and
+   * an auditor that is cut off leads itself. These are the parts of such stops that lie in its cut.
+   */
+  private static Stream<AppliedFault> stopsDuringCuts(Collection<AppliedFault> faults) {
+    NavigableMap<Long, Long> cuts = new TreeMap<>();
+    faults.stream()
+        .filter(fault -> fault.cutsOff() && fault.nodes().stream().anyMatch(FaultKind::isHarness))
+        .sorted(Comparator.comparingLong(AppliedFault::atMillis))
+        .forEach(
+            cut -> {
+              Map.Entry<Long, Long> last = cuts.lastEntry();
+              boolean joins = last != null && cut.atMillis() <= last.getValue();
+              cuts.merge(joins ? cuts.lastKey() : cut.atMillis(), end(cut), Math::max);
+            });
+    return faults.stream()
+        .filter(fault -> STOPS.contains(fault.action()) && fault.atMillis() < end(fault))
+        .flatMap(
+            stop ->
+                cuts.subMap(Objects.requireNonNullElse(cuts.floorKey(stop.atMillis()), stop.atMillis()), end(stop)).entrySet().stream()
+                    .filter(cut -> cut.getValue() > stop.atMillis())
+                    .map(cut -> new AppliedFault(stop.number(), stop.action(), stop.nodes(), Math.max(stop.atMillis(), cut.getKey()), Math.min(end(stop), cut.getValue()), "")));
+  }
+
+  private static long end(AppliedFault fault) {
+    return Objects.requireNonNullElse(fault.untilMillis(), Long.MAX_VALUE);
   }
 
   /** Makes those of one cause the harness's, as far as some faults held every worker node. */
@@ -69,7 +100,7 @@ final class OutageBook {
     Map<String, Long> heldUntil = new HashMap<>();
     for (AppliedFault fault :
         faults.stream().sorted(Comparator.comparingLong(AppliedFault::atMillis)).toList()) {
-      long until = Objects.requireNonNullElse(fault.untilMillis(), Long.MAX_VALUE);
+      long until = end(fault);
       List<String> workers = fault.nodes().stream().filter(FaultKind::isWorker).toList();
       workers.forEach(node -> heldUntil.merge(node, until, Math::max));
       if (!workers.isEmpty() && heldUntil.size() == workerNodes) {

@@ -155,6 +155,16 @@ class RecoveryTest {
   }
 
   @Test
+  void norAreTheHeartbeatsOfALeaderThatWasCutOffWhileTheWorkersStoodStill() {
+    run.serve(8000, 10, 2000).stop(7000, STORE).serve(5000, 10, 2000).stop(4000, STORE).serve(5000, 10, 2000);
+    fault("partition", List.of("auditor-1"), 3000, 17_000L);
+    fault("pause", WORKERS, 8000, 15_000L);
+    fault("pause", WORKERS, 20_000, 24_000L);
+    assertThat(run.pass().outages())
+        .containsExactly(new Outage(8000, 7000, HARNESS), new Outage(20_000, 4000, STORE));
+  }
+
+  @Test
   void norIsTheWaitForCallsThatACutSwallowed() {
     run.serve(8000, 10, 2000).stop(7200, STORE).serve(5000, 10, 2000);
     fault("partition", WORKERS, 8000, 13_000L);
