@@ -1,6 +1,5 @@
 package io.ledgerwatch.report;
 
-import java.util.Set;
 import io.ledgerwatch.audit.Outage;
 import java.util.Collection;
 import java.util.Collections;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -25,7 +25,8 @@ final class OutageBook {
   /** For so long after a cut, workers may only be waiting for calls that it swallowed. */
   private static final long TIMEOUT_MILLIS = 5000;
 
-  private static final Set<String> STOPS = Set.of("pause", "kill", "power-loss", "wipe", "restore", "corrupt");
+  private static final Set<String> STOPS =
+      Set.of("pause", "kill", "power-loss", "wipe", "restore", "corrupt");
 
   private final NavigableMap<Long, Outage> outages = new TreeMap<>();
   private boolean overflowed;
@@ -57,7 +58,8 @@ final class OutageBook {
     excuse(all, faults, workerNodes, Outage.Cause.UNKNOWN);
     excuse(
         all,
-        Stream.concat(faults.stream().filter(AppliedFault::cutsOff), stopsDuringCuts(faults)).toList(),
+        Stream.concat(faults.stream().filter(AppliedFault::cutsOff), stopsDuringCuts(faults))
+            .toList(),
         workerNodes,
         Outage.Cause.STORE);
     return all;
@@ -82,9 +84,22 @@ final class OutageBook {
         .filter(fault -> STOPS.contains(fault.action()) && fault.atMillis() < end(fault))
         .flatMap(
             stop ->
-                cuts.subMap(Objects.requireNonNullElse(cuts.floorKey(stop.atMillis()), stop.atMillis()), end(stop)).entrySet().stream()
+                cuts
+                    .subMap(
+                        Objects.requireNonNullElse(cuts.floorKey(stop.atMillis()), stop.atMillis()),
+                        end(stop))
+                    .entrySet()
+                    .stream()
                     .filter(cut -> cut.getValue() > stop.atMillis())
-                    .map(cut -> new AppliedFault(stop.number(), stop.action(), stop.nodes(), Math.max(stop.atMillis(), cut.getKey()), Math.min(end(stop), cut.getValue()), "")));
+                    .map(
+                        cut ->
+                            new AppliedFault(
+                                stop.number(),
+                                stop.action(),
+                                stop.nodes(),
+                                Math.max(stop.atMillis(), cut.getKey()),
+                                Math.min(end(stop), cut.getValue()),
+                                "")));
   }
 
   private static long end(AppliedFault fault) {

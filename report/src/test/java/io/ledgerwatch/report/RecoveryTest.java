@@ -156,7 +156,11 @@ class RecoveryTest {
 
   @Test
   void norAreTheHeartbeatsOfALeaderThatWasCutOffWhileTheWorkersStoodStill() {
-    run.serve(8000, 10, 2000).stop(7000, STORE).serve(5000, 10, 2000).stop(4000, STORE).serve(5000, 10, 2000);
+    run.serve(8000, 10, 2000)
+        .stop(7000, STORE)
+        .serve(5000, 10, 2000)
+        .stop(4000, STORE)
+        .serve(5000, 10, 2000);
     fault("partition", List.of("auditor-1"), 3000, 17_000L);
     fault("pause", WORKERS, 8000, 15_000L);
     fault("pause", WORKERS, 20_000, 24_000L);

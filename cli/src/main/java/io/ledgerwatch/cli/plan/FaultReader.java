@@ -33,12 +33,6 @@ final class FaultReader {
         throw table.error(
             "after", "in a fleet, is only for faults on members of a cluster that you run");
       }
-      if (fault.after() == null && fault.at().compareTo(latestEnd(plan, fault.at())) > 0) {
-        throw table.error(
-            "at",
-            "would never come: it is %s, and the run's duration is %s"
-                .formatted(Units.timeText(fault.at()), Units.timeText(plan.duration())));
-      }
       // Only its adapter knows the members of a throwaway cluster, so the launcher checks those.
       if (!plan.store().throwaway()) {
         Topology.of(plan)
@@ -94,9 +88,25 @@ final class FaultReader {
     return table.time("timeout", Effect.TIMEOUT, Duration.ofSeconds(1));
   }
 
+  /** Refuses a fault that is due after the run's end. */
+  static void requireInTime(PlanTable root, Plan plan) {
+    List<PlanTable> tables = root.tables("faults");
+    for (int i = 0; i < tables.size(); i++) {
+      Fault fault = plan.faults().get(i);
+      if (fault.after() == null && fault.at().compareTo(latestEnd(plan, fault.at())) > 0) {
+        throw tables
+            .get(i)
+            .error(
+                "at",
+                "would never come: it is %s, and the run's duration is %s"
+                    .formatted(Units.timeText(fault.at()), Units.timeText(plan.duration())));
+      }
+    }
+  }
+
   /** The clock of load stops in a pause, so each fault before this time may lengthen the run. */
   private static Duration latestEnd(Plan plan, Duration time) {
-    Duration end = plan.duration().plus(plan.harness().auditDelay());
+    Duration end = plan.duration();
     for (Fault earlier : plan.faults()) {
       if (earlier.at().compareTo(time) < 0) {
         Duration pause = Objects.requireNonNullElse(earlier.length(), plan.pass().maxPause());

@@ -83,6 +83,7 @@ public final class PlanFile {
   public Plan plan() {
     PlanTable root = root();
     Plan plan = PlanReader.read(root);
+    FaultReader.requireInTime(root, plan);
     plan.store()
         .missingJar()
         .ifPresent(

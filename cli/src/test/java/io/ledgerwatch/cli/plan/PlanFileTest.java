@@ -63,6 +63,7 @@ class PlanFileTest {
           duration = "99999999999999999999h" | p.toml:1: duration: expected a time from 1s to 30d
           duration = 60s # a minute     | p.toml:1: not valid TOML; add quotes: duration = "60s"
           duration = "10s";[[faults]];at = "10m";action = "kill";target = "log" | p.toml:3: faults[0].at: would never come
+          duration = "10s";harness.audit_delay = "1m";[[faults]];at = "50s";action = "kill";target = "log" | p.toml:4: faults[0].at: would never come
           [[faults]];at = "1s";action = "kill";target = "log";delay = "1s" | p.toml:5: faults[0].delay: means nothing to the action "kill"
           store = {kind = "etcd", endpoints = ["a:1", "a:1"]} | p.toml:1: store.endpoints: lists a member twice
           store = {kind = "etcd", endpoints = ["a:1"], settings = {a = 1}} | p.toml:1: store.settings: are for a throwaway cluster
