@@ -44,7 +44,8 @@ record RunVerdict(Plan plan, List<RunFolder> folders, Optional<Dues> dues, boole
     List<Reason> reasons = new ArrayList<>(objections);
     if (reporter.isProven() && !gaveUp(objections)) {
       dues.ifPresent(owed -> reasons.addAll(owed.inForce(node -> true)));
-      dues.ifPresent(owed -> reasons.addAll(owed.unproven(reporter.current().progress().loadMillis())));
+      dues.ifPresent(
+          owed -> reasons.addAll(owed.unproven(reporter.current().progress().loadMillis())));
       reasons.addAll(Survivors.unreadable(folders, plan.bank()));
       if (!finished && objections.isEmpty()) {
         reasons.add(

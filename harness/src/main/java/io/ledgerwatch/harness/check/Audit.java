@@ -174,7 +174,13 @@ public final class Audit {
     boolean due =
         (slots.wantsAScan(sent) && lastCommon <= checkedThrough())
             || snapshotPeriod.isOver(now - snapshotMarkedAt, copies.values());
-    return add(new Window(heartbeat, now, sent, needsSnapshot || due), needsSnapshot);
+    boolean added = add(new Window(heartbeat, now, sent, needsSnapshot || due), needsSnapshot);
+    // A prompt audit of copies that list their commits sees the same, wherever its windows end.
+    if (added && (delayNanos > 0 || !layout.copies().stream().allMatch(layout::listsCommits))) {
+      WindowEnd end = new WindowEnd(heartbeat, needsSnapshot || due, 0);
+      keeper.learn(Facts.of(new WindowEnds(progress.window(), List.of(end))));
+    }
+    return added;
   }
 
   /** Takes what readers have seen, to be held against the history. */

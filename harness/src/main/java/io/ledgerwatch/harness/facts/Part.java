@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.harness.auditor.FollowerMarks;
+import io.ledgerwatch.harness.check.WindowEnds;
 import io.ledgerwatch.harness.reads.Reading;
 import io.ledgerwatch.harness.reads.Suspicions;
 import java.util.List;
@@ -36,6 +37,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = Stoppages.class, name = "stoppages"),
   @JsonSubTypes.Type(value = Outages.class, name = "outages"),
   @JsonSubTypes.Type(value = Deeds.class, name = "deeds"),
+  @JsonSubTypes.Type(value = WindowEnds.class, name = "window-ends"),
 })
 public interface Part<P extends Part<P>> {
   /** What both know. The order of merges makes no difference, and nor does a repeat. */

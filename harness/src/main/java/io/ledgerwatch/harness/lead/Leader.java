@@ -13,6 +13,7 @@ import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.capture.Released;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.WindowEnd;
+import io.ledgerwatch.harness.check.WindowEnds;
 import io.ledgerwatch.harness.deputy.Deputy;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
@@ -375,8 +376,11 @@ public final class Leader {
           new Audit(
               scope, spec, store, tools.ledger(), auditors, keeper, progress, heartbeats::sent);
       Exhibit.Fork fork = resume ? heartbeats.fork() : null;
+      // After a fork, the saved ends may be of either history.
+      WindowEnds saved =
+          heartbeats.fork() == null ? keeper.facts().part(WindowEnds.NONE) : WindowEnds.NONE;
       audit.inherit(
-          marks().stream()
+          saved.among(marks()).stream()
               .filter(mark -> fork == null || !fork.builtOn().lacks(mark.heartbeat()))
               .toList());
       stop();
