@@ -10,6 +10,7 @@ import io.ledgerwatch.cli.fault.Dues;
 import io.ledgerwatch.cli.fleet.OneRun;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.Survivors;
+import io.ledgerwatch.cli.node.WorkerFiles;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.Topology;
@@ -25,7 +26,6 @@ import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Reporter;
 import io.ledgerwatch.report.View;
 import io.ledgerwatch.report.Violation;
-import io.ledgerwatch.report.WorkerRecords;
 import io.ledgerwatch.report.view.ReportFiles;
 import io.ledgerwatch.wire.Json;
 import java.io.IOException;
@@ -145,7 +145,7 @@ public final class Collector {
       objections.add(
           new Reason(ReasonCode.UNFINISHED, "None of these folders holds the end of the run."));
     }
-    reporter.measure(Survivors.records(folders, WorkerRecords.Extent.ALL_WORKERS));
+    reporter.measure(WorkerFiles.collected(folders, plan.harness().workerNodes()));
     Report report = new RunVerdict(plan, folders, dues, finished).give(reporter, objections);
     saved.ifPresent(all -> evidence.write(findings, all::evidence));
     return RunVerdict.requireWritten(report, files);

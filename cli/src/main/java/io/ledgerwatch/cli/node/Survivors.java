@@ -12,10 +12,8 @@ import io.ledgerwatch.harness.log.disk.FileDisk;
 import io.ledgerwatch.harness.log.disk.LogMarks;
 import io.ledgerwatch.harness.reads.SuspicionFile;
 import io.ledgerwatch.harness.reads.Suspicions;
-import io.ledgerwatch.harness.time.TenthsFile;
 import io.ledgerwatch.harness.worker.ReplyBook;
 import io.ledgerwatch.harness.worker.ReplyFile;
-import io.ledgerwatch.report.WorkerRecords;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -103,16 +101,6 @@ public final class Survivors {
       }
     }
     return reasons;
-  }
-
-  /** What the worker nodes of these folders wrote down of each tenth of a second. */
-  public static WorkerRecords records(List<RunFolder> folders, WorkerRecords.Extent extent) {
-    return new WorkerRecords(
-        () ->
-            folders.stream()
-                .flatMap(RunFolder::tenths)
-                .flatMap(file -> new TenthsFile(file).read()),
-        extent);
   }
 
   private static Stream<Path> disks(RunFolder folder) {
