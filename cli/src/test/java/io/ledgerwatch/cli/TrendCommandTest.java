@@ -31,6 +31,12 @@ class TrendCommandTest {
   }
 
   @Test
+  void campaignsOfTheSameSeedsGetNoAllowanceForTheirDraws() throws IOException {
+    assertThat(trend(night(3500), night(4000))).isZero();
+    assertThat(trend(night(3500), night(10_700))).isEqualTo(4);
+  }
+
+  @Test
   void badInputIsNamed() throws IOException {
     assertThat(trend(dir.toString())).isEqualTo(2);
     assertThat(trend(campaign("torn", RELEASED))).isEqualTo(2);

@@ -21,9 +21,11 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +47,11 @@ public final class Planted implements AutoCloseable {
   private final ThreadLoop loop = new ThreadLoop("planted");
   private final Map<Long, Strike> recorded = new LinkedHashMap<>();
   private final List<Strike> unwritten = new ArrayList<>();
+
+  /** The strikes in the part of the file that has been read. */
+  private final Set<Long> inFile = new HashSet<>();
+
+  private long bytesRead;
 
   /** Also answers {@link RefStoreControl#strikes} for this node, so a node makes only one. */
   public Planted(Path file, Network network, Mode mode) {
@@ -96,7 +103,7 @@ public final class Planted implements AutoCloseable {
   private void flush() {
     if (!unwritten.isEmpty()) {
       try {
-        append(file, unwritten);
+        append();
         unwritten.clear();
       } catch (IOException e) {
         LOG.debug("Cannot write {} yet: {}", file, e.toString());
@@ -105,17 +112,22 @@ public final class Planted implements AutoCloseable {
   }
 
   /** The file lock keeps other processes out, and the monitor other nodes of this process. */
-  private static synchronized void append(Path file, List<Strike> strikes) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
-      channel.lock();
-      String text =
-          new String(Channels.newInputStream(channel).readAllBytes(), StandardCharsets.ISO_8859_1);
-      List<Long> known = Strike.parse(text).stream().map(Strike::identity).toList();
-      channel.truncate(text.lastIndexOf('\n') + 1L);
-      for (Strike strike : strikes) {
-        if (!known.contains(strike.identity())) {
-          String line = Json.MAPPER.writeValueAsString(strike) + "\n";
-          channel.write(ByteBuffer.wrap(line.getBytes(StandardCharsets.US_ASCII)));
+  private void append() throws IOException {
+    synchronized (Planted.class) {
+      try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
+        channel.lock();
+        channel.position(bytesRead);
+        String text =
+            new String(
+                Channels.newInputStream(channel).readAllBytes(), StandardCharsets.ISO_8859_1);
+        Strike.parse(text).stream().map(Strike::identity).forEach(inFile::add);
+        bytesRead += text.lastIndexOf('\n') + 1L;
+        channel.truncate(bytesRead);
+        for (Strike strike : unwritten) {
+          if (!inFile.contains(strike.identity())) {
+            String line = Json.MAPPER.writeValueAsString(strike) + "\n";
+            channel.write(ByteBuffer.wrap(line.getBytes(StandardCharsets.US_ASCII)));
+          }
         }
       }
     }

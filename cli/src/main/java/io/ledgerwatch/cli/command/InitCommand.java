@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import org.apache.commons.io.FileUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -25,11 +25,18 @@ public final class InitCommand implements Runnable {
       System.out.print(PlanFile.template());
       return;
     }
+    boolean made = false;
     try {
-      Files.writeString(file, PlanFile.template(), StandardOpenOption.CREATE_NEW);
+      Files.createFile(file);
+      made = true;
+      Files.writeString(file, PlanFile.template());
     } catch (FileAlreadyExistsException e) {
       throw new UsageException(file + " exists already; name another file", e);
     } catch (IOException e) {
+      // A part of the plan would be in the way of the next try.
+      if (made) {
+        FileUtils.deleteQuietly(file.toFile());
+      }
       throw new UsageException(file + " cannot be written (" + e + ")", e);
     }
     System.out.println("Wrote " + file + ". Next: ledgerwatch check " + file);

@@ -30,7 +30,8 @@ import picocli.CommandLine.Option;
       "0:pass",
       "1:violation",
       "2:bad usage or bad plan",
-      "3:inconclusive, interrupted, or an internal error"
+      "3:inconclusive, interrupted, or an internal error",
+      "4:pass, but an objective was missed"
     },
     footerHeading = "%nExamples:%n",
     footer = {

@@ -17,11 +17,13 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -57,6 +59,8 @@ public final class TrendCommand implements Callable<Integer> {
       description = "By how much a figure may be worse. Default: 20%%.")
   private String maxRegression = "20%";
 
+  private final Set<Set<Long>> seedSets = new HashSet<>();
+
   @Override
   public Integer call() {
     Matcher percent = PERCENT.matcher(maxRegression);
@@ -69,9 +73,7 @@ public final class TrendCommand implements Callable<Integer> {
           out + " holds a campaign and its page; name another folder with --out");
     }
     Trend trend =
-        Trend.of(
-            dirs.stream().map(TrendCommand::read).toList(),
-            new BigDecimal(percent.group(1)).movePointLeft(2).doubleValue());
+        Trend.of(folders(), new BigDecimal(percent.group(1)).movePointLeft(2).doubleValue());
     TrendPage page = new TrendPage(trend);
     Path html = out.resolve("index.html");
     try {
@@ -88,7 +90,16 @@ public final class TrendCommand implements Callable<Integer> {
     return trend.regressed() ? Report.OBJECTIVE_MISSED : 0;
   }
 
-  private static Trend.Folder campaign(Path dir) throws IOException {
+  /** Campaigns of the same seeds have the same faults, so they differ no more than runs do. */
+  private List<Trend.Folder> folders() {
+    List<Trend.Folder> all = dirs.stream().map(this::read).toList();
+    boolean alike = seedSets.size() == 1 && all.stream().allMatch(Trend.Folder::drawn);
+    return all.stream()
+        .map(one -> new Trend.Folder(one.name(), one.verdict(), one.drawn() && !alike, one.runs()))
+        .toList();
+  }
+
+  private Trend.Folder campaign(Path dir) throws IOException {
     Path file = dir.resolve(CampaignFolder.RESULTS);
     CampaignPage page;
     if (CampaignParts.anyIn(List.of(dir))) {
@@ -100,6 +111,7 @@ public final class TrendCommand implements Callable<Integer> {
       page =
           new CampaignPage("", Results.ofCampaign(file), List.of(), List.of(), lacks, Set.of(), "");
     }
+    seedSets.add(page.results().stream().map(RunResult::seed).collect(Collectors.toSet()));
     return new Trend.Folder(
         dir.toString(),
         page.verdict(),
@@ -111,7 +123,7 @@ public final class TrendCommand implements Callable<Integer> {
     return Files.exists(dir.resolve(CampaignFolder.RESULTS)) || CampaignParts.anyIn(List.of(dir));
   }
 
-  private static Trend.Folder read(Path dir) {
+  private Trend.Folder read(Path dir) {
     if (!isCampaign(dir) && !Files.exists(dir.resolve(Report.FILE))) {
       throw new UsageException(
           dir

@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
     name = "collect",
     header = "Builds a fleet's report from its hosts' folders, or a campaign's from its parts.",
     description =
-        "Any hosts that survived will do; it needs no node to be running. The exit status is that"
+        "It needs no node to be running. Any host that heard of a violation will do, and a pass needs one that saw the end. The exit status is that"
             + " of run. Of a campaign every part is needed, and the exit status is that of campaign.",
     footerHeading = "%nExample:%n",
     footer = "  ledgerwatch collect fetched/* --out runs/tonight")

@@ -243,7 +243,11 @@ public final class Facts {
   private Facts mergeAllButFilings(Facts other) {
     Facts both = copy();
     both.phase = phase.compareTo(other.phase) >= 0 ? phase : other.phase;
-    both.clock = clock.later(other.clock);
+    // A node that missed the end of a proven run has gone on counting.
+    both.clock =
+        hasFinalClock() == other.hasFinalClock()
+            ? clock.later(other.clock)
+            : (hasFinalClock() ? this : other).clock;
     both.heartbeat = heartbeat.ordinal() >= other.heartbeat.ordinal() ? heartbeat : other.heartbeat;
     both.progress = verifiedWindow() >= other.verifiedWindow() ? progress : other.progress;
     both.coverage = coverage.merge(other.coverage);
@@ -268,6 +272,10 @@ public final class Facts {
   /** Whether some leader has closed the run with a proof. */
   boolean proven() {
     return ending != null && ending.verdict() == Verdict.PASS;
+  }
+
+  private boolean hasFinalClock() {
+    return proven() && clock.loadStartedAt() != null;
   }
 
   private int ended() {

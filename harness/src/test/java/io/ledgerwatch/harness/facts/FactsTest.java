@@ -52,6 +52,15 @@ class FactsTest {
   }
 
   @Test
+  void aNodeThatMissedTheEndDoesNotLengthenAProvenRun() {
+    RunClock clock = RunClock.ZERO.started(Instant.EPOCH);
+    Facts ended = merge(Facts.of(Phase.CLOSING, clock.at(15_000, 0)), PROVEN);
+    Facts late = Facts.of(Phase.LOAD, clock.at(60_000, 0));
+    assertThat(List.of(merge(ended, late), merge(late, ended)))
+        .allMatch(both -> both.clock().elapsedMillis() == 15_000);
+  }
+
+  @Test
   void whatTravelsLateInANightIsWhatChanged() {
     Facts night = night(3000);
     Facts.Digest had = night.digest();

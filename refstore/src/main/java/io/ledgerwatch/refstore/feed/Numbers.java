@@ -16,14 +16,23 @@ public final class Numbers {
     return read(values.array(), values.offset(i), values.offset(i) + values.length(i));
   }
 
-  /** The number that ends a receipt, which is what its transfer moved; 0 if there is none. */
+  /**
+   * What a receipt's transfer moved; 0 if it does not say. That is its last number, and if that is
+   * a fee, the amount two before it as well.
+   */
   public static long amount(Values values, int i) {
-    int end = values.offset(i) + values.length(i);
-    int start = end;
-    while (start > values.offset(i) && values.array()[start - 1] != ' ') {
-      start--;
+    byte[] bytes = values.array();
+    int start = values.offset(i);
+    int end = start + values.length(i);
+    int spaces = 0;
+    long beforeFee = 0;
+    for (int at = start; at < end; at++) {
+      if (bytes[at] == ' ') {
+        beforeFee = ++spaces == 4 ? read(bytes, start, at) : beforeFee;
+        start = at + 1;
+      }
     }
-    return Math.max(0, read(values.array(), start, end));
+    return Math.max(0, read(bytes, start, end)) + (spaces == 5 ? Math.max(0, beforeFee) : 0);
   }
 
   public static byte[] text(Object value) {
