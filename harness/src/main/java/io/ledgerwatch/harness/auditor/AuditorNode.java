@@ -95,7 +95,7 @@ public final class AuditorNode {
   private final Network network;
   private final NotedTallies tallies;
   private final Loop loop;
-  private final Clock wallClock;
+
   private final Store plain;
   private final Leader.Tools tools;
   private final Roster roster;
@@ -122,7 +122,6 @@ public final class AuditorNode {
     this.spec = spec;
     this.network = network;
     this.loop = loop;
-    wallClock = given.wallClock();
     roster = Roster.of(spec);
     int rank = roster.candidates().indexOf(network.self());
     plain = given.store();
@@ -185,7 +184,7 @@ public final class AuditorNode {
 
   /** Takes part in reading every copy all the time, on a loop of its own. Call it on the loop. */
   public void startReading(Loop own) {
-    reads.start(spec, network, own, wallClock);
+    reads.start(spec, network, own, time);
   }
 
   /** The run as this node knows it. */

@@ -22,10 +22,13 @@ import io.ledgerwatch.harness.reads.Reading;
 import io.ledgerwatch.harness.reads.Suspicion;
 import io.ledgerwatch.harness.reads.SuspicionBook;
 import io.ledgerwatch.harness.reads.Suspicions;
+import io.ledgerwatch.harness.time.RunTime;
 import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Network;
-import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +60,7 @@ final class ReadLink implements Readers.Listener {
   private long periods;
   private volatile Optional<Reading> due = Optional.empty();
   private volatile boolean underLoad;
+  private volatile @Nullable Instant loadStartedAt;
   private volatile @Nullable Readers readers;
 
   /** Takes the store as its adapter gives it. */
@@ -76,7 +80,8 @@ final class ReadLink implements Readers.Listener {
   }
 
   /** Starts this node's readers, on a loop that nothing else holds up. */
-  void start(RunSpec spec, Network network, Loop own, Clock wallClock) {
+  void start(RunSpec spec, Network network, Loop own, RunTime time) {
+    InstantSource clock = () -> now(time);
     keeper.learn(Facts.of(Owed.duty(Duty.READS, store.copies())));
     keeper.learn(Facts.of(Reading.NONE));
     keeper.learn(Facts.of(Reading.owedFor(spec.duration())));
@@ -91,7 +96,7 @@ final class ReadLink implements Readers.Listener {
                     own,
                     store,
                     feeds::has,
-                    wallClock,
+                    clock.withZone(ZoneOffset.UTC),
                     () -> due,
                     () -> underLoad,
                     book,
@@ -125,8 +130,16 @@ final class ReadLink implements Readers.Listener {
         progress == null ? 0 : progress.position(), keeper.facts().part(Tails.NONE).tokens());
   }
 
+  /** The run's own time, which no fault of a wall clock moves; the epoch until it is known. */
+  private Instant now(RunTime time) {
+    Instant start = loadStartedAt;
+    long millis = time.now();
+    return start == null || millis == RunTime.UNKNOWN ? Instant.EPOCH : start.plusMillis(millis);
+  }
+
   private void tellReaders() {
     Facts facts = keeper.facts();
+    loadStartedAt = facts.clock().loadStartedAt();
     due = Optional.of(facts.part(Reading.NONE)).filter(any -> isDue());
     underLoad = facts.phase() == Phase.LOAD && !facts.clock().paused();
   }

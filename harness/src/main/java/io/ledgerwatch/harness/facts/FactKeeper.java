@@ -162,11 +162,6 @@ public final class FactKeeper {
     learn(Facts.filed(filings));
   }
 
-  public void skipped(String sentence) {
-    LOG.info("{}", sentence);
-    learn(Facts.excluding(sentence));
-  }
-
   /** A write that fails is tried at the next news. */
   private void save() {
     if (saving) {

@@ -39,7 +39,7 @@ public record AreaReading(
           .thenComparingLong(Stretch::gap);
 
   /**
-   * From one sweep to another, in milliseconds of the readers' wall clocks.
+   * From one sweep to another, in epoch milliseconds: the load's start plus the run's time.
    *
    * @param gap no two sweeps in it are further apart than this
    */

@@ -54,7 +54,7 @@ public final class Readers {
   private final Loop loop;
   private final Store store;
   private final Predicate<String> hasFeed;
-  private final Clock wallClock;
+  private final Clock clock;
   private final Supplier<Optional<Reading>> due;
   private final BooleanSupplier underLoad;
   private final SuspicionBook book;
@@ -71,6 +71,7 @@ public final class Readers {
    *
    * @param store as its adapter gives it
    * @param hasFeed whether this node has a copy's feed open anyway
+   * @param clock the same on every node; the epoch while it is not known
    * @param due what the node knows to have been read, from the time that every account has its
    *     opening balance to the run's end
    */
@@ -80,7 +81,7 @@ public final class Readers {
       Loop loop,
       Store store,
       Predicate<String> hasFeed,
-      Clock wallClock,
+      Clock clock,
       Supplier<Optional<Reading>> due,
       BooleanSupplier underLoad,
       SuspicionBook book,
@@ -94,7 +95,7 @@ public final class Readers {
     this.loop = loop;
     this.store = store;
     this.hasFeed = hasFeed;
-    this.wallClock = wallClock;
+    this.clock = clock;
     this.due = due;
     this.listener = listener;
     tickedAt = loop.nanoTime();
@@ -153,7 +154,7 @@ public final class Readers {
       Area area = areas.get(number);
       if (mayRead(area)) {
         BooleanSupplier feed = () -> hasFeed.test(area.copy());
-        Sweeps sweeps = new Sweeps(area, wallClock, loop::nanoTime, underLoad);
+        Sweeps sweeps = new Sweeps(area, clock, loop::nanoTime, underLoad);
         turns.put(
             number,
             new Turn(spec, area, network.self(), loop, store, feed, sweeps, book, listener));

@@ -12,7 +12,7 @@ final class Sweeps {
   /** A sweep counts for the time since the last one, but for no more than a brief fault lasts. */
   private static final long MOST_NANOS_FOR_A_SWEEP = TimeUnit.SECONDS.toNanos(1);
 
-  private final Clock wallClock;
+  private final Clock clock;
   private final LongSupplier nanoTime;
   private final BooleanSupplier underLoad;
   private final int partitions;
@@ -25,10 +25,10 @@ final class Sweeps {
   private boolean hasRead;
   private boolean askedHere;
 
-  Sweeps(Area area, Clock wallClock, LongSupplier nanoTime, BooleanSupplier underLoad) {
+  Sweeps(Area area, Clock clock, LongSupplier nanoTime, BooleanSupplier underLoad) {
     this.nanoTime = nanoTime;
     this.underLoad = underLoad;
-    this.wallClock = wallClock;
+    this.clock = clock;
     partitions = area.partitions().size();
     known = AreaReading.none(area.copy());
   }
@@ -87,11 +87,11 @@ final class Sweeps {
   }
 
   private void add(boolean sweep, int rows, int notJudged, int changes, int lateSteps) {
-    long now = wallClock.millis();
+    long now = clock.millis();
     learn(
         new AreaReading(
             known.copy(),
-            sweep ? List.of(new AreaReading.Stretch(now, now, 0)) : List.of(),
+            sweep && now > 0 ? List.of(new AreaReading.Stretch(now, now, 0)) : List.of(),
             0,
             // It moves even if an earlier reader's clock was ahead, as the leader's sign of life.
             now < known.askedAt() ? known.askedAt() + 1 : now,

@@ -206,6 +206,13 @@ class ReadSimulationTest {
       super(seed);
     }
 
+    /** Every wall clock is set back by five seconds while the copy is away. */
+    @Override
+    long wallNanos() {
+      long now = world.nowNanos();
+      return now < 12_000 * World.MILLISECOND ? now : now - 5000 * World.MILLISECOND;
+    }
+
     @Override
     void plan() {
       underLoad(1, 100, () -> cluster.copy(COPY).goDown(Specs.LOAD.multipliedBy(2).toNanos()));
