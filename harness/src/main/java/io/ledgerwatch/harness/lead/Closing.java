@@ -109,10 +109,12 @@ final class Closing {
     if (faults.awaited()) {
       forgetLastHeartbeat();
     }
-    return (audit.hasUnjudgedReads(prover.last()) && keeper.facts().clean()
-            ? Optional.<Ending>empty()
-            : prover.attempt(audit.progress()))
-        .or(() -> giveUp(audit, searches, forked));
+    if (audit.hasUnjudgedReads(prover.last()) && keeper.facts().clean()) {
+      // Their history may never come, and the search for why needs a log that is final.
+      witnesses.call(logIsClosed());
+      return giveUp(audit, searches, forked);
+    }
+    return prover.attempt(audit.progress()).or(() -> giveUp(audit, searches, forked));
   }
 
   private Optional<Ending> giveUp(Audit audit, Searches searches, boolean forked) {

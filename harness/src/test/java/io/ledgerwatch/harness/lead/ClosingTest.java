@@ -156,6 +156,7 @@ class ClosingTest {
   void aReadThatIsStillInDoubtBarsAPass() {
     when(audit.hasUnjudgedReads(anyLong())).thenReturn(true);
     assertGivesUp(MAX_PAUSE, ReasonCode.CLOSING_INCOMPLETE);
+    assertThat(closing.logIsFinal()).isTrue();
   }
 
   @Test
