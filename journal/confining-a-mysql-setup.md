@@ -12,7 +12,7 @@ A setup [dropped a user's database](bugs/mysql-setup-changed-other-databases.md)
 
 Only the last was built. `Grants` reads `SHOW GRANTS` in every role, and knows the privileges that only read; any other counts as a change.
 
-The load keeps the plan's login. Triggers and routines run with their definer's privileges, so the new login needs no password after the setup has connected, and is locked then. No node or file ever has that password. A routine with `SQL SECURITY INVOKER` is changed to `DEFINER`.
+The load keeps the plan's login. Triggers and routines run with their definer's privileges, so the new login needs no password after the setup has connected, and is locked then. No node or file ever has that password. A routine with `SQL SECURITY INVOKER` is made again as `DEFINER`; on Galera, `ALTER FUNCTION` changes only one node.
 
 The login stays until `clean`. Dropping it when the run ends would leave routines that nobody can call while looking into a finding, and views that fail.
 

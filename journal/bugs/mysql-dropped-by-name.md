@@ -4,7 +4,7 @@
 
 **Cause.** The list held only names, and was written at the end. Foreign keys were switched off for the drop, after a look at a catalog that hides other databases from the manual's login.
 
-**Fix.** Tables and routines get a mark in their comment, and other objects are listed with a hash of their definition, after each `CREATE`. The time of creation would not do: `OPTIMIZE` changes it, and it differs between members. It serves only for the lists of 0.4.0. Every member is asked for others' objects, and the server checks foreign keys.
+**Fix.** Tables get a mark in their comment, and other objects are listed with a hash of their definition, after each `CREATE`. The time of creation would not do: `OPTIMIZE` changes it, and it differs between members. It serves only for the lists of 0.4.0, and for a routine whose definition is hidden. Routines were first marked too, and `SharedGaleraIT` failed: Galera does not replicate `ALTER FUNCTION`. Every member is asked for others' objects, and the server checks foreign keys.
 
 **What is left.** The object whose `CREATE` was under way when a run was killed is not known to be ours, so it stays, and the next run names it. The login cannot know of a view in a database that is hidden from it.
 

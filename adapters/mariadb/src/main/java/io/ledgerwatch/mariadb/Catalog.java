@@ -12,15 +12,15 @@ import java.util.Objects;
 record Catalog(Database database) {
   private static final List<String> OBJECTS =
       List.of(
-          "SELECT 'TABLE', table_name, table_comment, unix_timestamp(create_time) FROM information_schema.tables"
+          "SELECT 'TABLE', table_name, table_comment, unix_timestamp(create_time), '' FROM information_schema.tables"
               + " WHERE table_schema = ? AND table_type <> 'VIEW'",
-          "SELECT routine_type, routine_name, routine_comment, unix_timestamp(created) FROM information_schema.routines"
+          "SELECT routine_type, routine_name, sha2(routine_definition, 256), unix_timestamp(created), definer FROM information_schema.routines"
               + " WHERE routine_schema = ?",
-          "SELECT 'VIEW', table_name, sha2(view_definition, 256), 0 FROM information_schema.views"
+          "SELECT 'VIEW', table_name, sha2(view_definition, 256), 0, definer FROM information_schema.views"
               + " WHERE table_schema = ?",
-          "SELECT 'EVENT', event_name, sha2(event_definition, 256), unix_timestamp(created) FROM information_schema.events"
+          "SELECT 'EVENT', event_name, sha2(event_definition, 256), unix_timestamp(created), definer FROM information_schema.events"
               + " WHERE event_schema = ?",
-          "SELECT 'TRIGGER', trigger_name, sha2(action_statement, 256), unix_timestamp(created) FROM information_schema.triggers"
+          "SELECT 'TRIGGER', trigger_name, sha2(action_statement, 256), unix_timestamp(created), definer FROM information_schema.triggers"
               + " WHERE event_object_schema = ?");
 
   /** Both servers keep a view's text with each name quoted, and each table with its database. */
@@ -43,10 +43,11 @@ record Catalog(Database database) {
   /**
    * An object as it is now.
    *
-   * @param text the comment of a table or routine, and a hash of any other's definition
+   * @param text the comment of a table, and a hash of any other's definition; empty if that is
+   *     hidden
    * @param createdSecond 0 if the server does not say
    */
-  record Entry(Item item, String text, long createdSecond) {}
+  record Entry(Item item, String text, long createdSecond, String definer) {}
 
   /**
    * An object of any database that may depend on one of this.
@@ -63,7 +64,8 @@ record Catalog(Database database) {
             new Entry(
                 new Item(row.getString(1), row.getString(2)),
                 Objects.toString(row.getString(3), ""),
-                (long) row.getDouble(4)));
+                (long) row.getDouble(4),
+                row.getString(5)));
   }
 
   List<Use> uses(Connection connection) throws SQLException {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a setup has made in the run's database. The list is a table there. Someone may later make an
- * object under a listed name, so each has a stamp too: a mark at the end of the comment of a table
- * or routine, and the hash of any other's definition.
+ * object under a listed name, so each has a stamp too: a mark at the end of the comment of a table,
+ * and the hash of any other's definition.
  */
 record MariaInventory(Database database) {
   static final String TABLE = "made_by_setup";
@@ -28,7 +28,6 @@ record MariaInventory(Database database) {
 
   private static final Set<String> BOOKKEEPING =
       Set.of(Contents.IN_USE, Contents.OWN_DATABASE, TABLE);
-  private static final Set<String> COMMENTED = Set.of("TABLE", "FUNCTION", "PROCEDURE");
   private static final int MAX_COMMENT = 2048;
 
   /** The lists of release 0.4.0 have no stamps. */
@@ -51,12 +50,15 @@ record MariaInventory(Database database) {
       if (!listed.contains(new Row(item, stamp))) {
         add(connection, item, stamp);
       }
-      if (!entry.text().endsWith(stamp)) {
+      if (!item.isTable() && !listed.contains(new Row(item, birth(entry)))) {
+        add(connection, item, birth(entry));
+      }
+      if (item.isTable() && !entry.text().endsWith(stamp)) {
         int kept = Math.min(entry.text().length(), MAX_COMMENT - stamp.length() - 1);
         Sql.execute(connection, "USE " + database.quoted());
         Sql.update(
             connection,
-            "ALTER " + item.kind() + " " + database.identifier(item.name()) + " COMMENT ?",
+            "ALTER TABLE " + database.identifier(item.name()) + " COMMENT ?",
             (entry.text().substring(0, kept) + " " + stamp).stripLeading());
       }
     }
@@ -92,7 +94,7 @@ record MariaInventory(Database database) {
                     ? entry.createdSecond() <= setupEnded
                         && (entry.item().kind().equals("TRIGGER")
                             || rows.contains(new Row(entry.item(), null)))
-                    : entry.text().endsWith(stamp(entry))
+                    : (!entry.item().isTable() || entry.text().endsWith(stamp(entry)))
                         && rows.contains(new Row(entry.item(), stamp(entry))))
         .map(Entry::item)
         .collect(Collectors.toSet());
@@ -100,9 +102,14 @@ record MariaInventory(Database database) {
 
   /** The mark has the name, since {@code CREATE TABLE ... LIKE} and {@code RENAME} keep it. */
   private String stamp(Entry entry) {
-    return COMMENTED.contains(entry.item().kind())
+    return entry.item().isTable()
         ? "(set up by Ledgerwatch as " + database.name() + "." + entry.item().name() + ")"
-        : entry.text();
+        : entry.text().isEmpty() ? birth(entry) : entry.text();
+  }
+
+  /** A second stamp, for a login to which a routine does not show its definition. */
+  private static String birth(Entry entry) {
+    return "made at " + entry.createdSecond() + " by " + entry.definer();
   }
 
   private void add(Connection connection, Item item, String stamp) throws SQLException {

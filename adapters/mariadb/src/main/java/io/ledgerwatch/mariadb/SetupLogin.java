@@ -8,6 +8,8 @@ import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -63,18 +65,41 @@ record SetupLogin(Database database) {
     }
   }
 
-  /** A routine with {@code SQL SECURITY INVOKER} would have the privileges of the run's login. */
-  void confineRoutines(Connection connection) throws SQLException {
-    for (String routine :
-        Sql.list(
-            connection,
-            row -> row.getString(1) + " " + database.identifier(row.getString(2)),
-            "SELECT routine_type, routine_name FROM information_schema.routines"
-                + " WHERE routine_schema = ? AND security_type = 'INVOKER'",
-            database.name())) {
-      new MariaSchema(database)
-          .alterTables(connection, "ALTER " + routine + " SQL SECURITY DEFINER");
+  /**
+   * A routine with {@code SQL SECURITY INVOKER} would have the privileges of the run's login. It is
+   * made again without that, since Galera does not replicate {@code ALTER FUNCTION}.
+   */
+  void confineRoutines(Connection itsOwn) throws SQLException {
+    String usualMode = Sql.text(itsOwn, "SELECT @@sql_mode").orElseThrow();
+    Sql.execute(itsOwn, "USE " + database.quoted());
+    for (String routine : invokers(itsOwn)) {
+      Map.Entry<String, String> modeAndText =
+          Sql.list(
+                  itsOwn,
+                  row -> Map.entry(row.getString(2), row.getString(3)),
+                  "SHOW CREATE " + routine)
+              .get(0);
+      Sql.execute(itsOwn, "DROP " + routine);
+      Sql.update(itsOwn, "SET SESSION sql_mode = ?", modeAndText.getKey());
+      Sql.execute(
+          itsOwn, modeAndText.getValue().replaceFirst("\n {4}SQL SECURITY INVOKER\n", "\n"));
     }
+    Sql.update(itsOwn, "SET SESSION sql_mode = ?", usualMode);
+    new MariaInventory(database).take(itsOwn);
+    List<String> left = invokers(itsOwn);
+    if (!left.isEmpty()) {
+      throw new IllegalArgumentException(
+          "store.options.setup: " + left.get(0) + " needs SQL SECURITY DEFINER");
+    }
+  }
+
+  private List<String> invokers(Connection connection) throws SQLException {
+    return Sql.list(
+        connection,
+        row -> row.getString(1) + " " + database.identifier(row.getString(2)),
+        "SELECT routine_type, routine_name FROM information_schema.routines"
+            + " WHERE routine_schema = ? AND security_type = 'INVOKER'",
+        database.name());
   }
 
   void drop(Connection connection, String host) throws SQLException {
