@@ -107,7 +107,7 @@ final class LastingRow implements Rereads.Claim {
                 answer
                     .filter(
                         now ->
-                            suspect || now.elsewhere().isEmpty()
+                            (suspect || now.elsewhere().isEmpty())
                                 ? !Objects.equals(now.value(), misread.got())
                                 : now.isShared())
                     .isPresent());
