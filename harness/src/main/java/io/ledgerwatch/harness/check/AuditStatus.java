@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.check;
 
 import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -8,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -135,6 +137,15 @@ public final class AuditStatus {
       verified.put(copy, windows.position(windows.lastPassed(copy, ledger.cleared())));
     }
     return verified;
+  }
+
+  /** If one of some copies has passed every check through a window: a position at or after it. */
+  public Optional<Long> passedBeyond(long window, List<String> some) {
+    return some.stream()
+        .map(copy -> windows.lastPassed(copy, ledger.cleared()))
+        .filter(passed -> passed.ordinal() >= window)
+        .map(passed -> windows.shownAt(passed).orElse(Finding.UNBOUNDED))
+        .min(Long::compare);
   }
 
   public Map<Check, Long> checkedThrough() {

@@ -27,6 +27,7 @@ import io.ledgerwatch.harness.worker.Load;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -139,7 +140,12 @@ public final class Leader {
                   new DropWatch(scope, keeper, copy, drops, () -> DropWatch.newest(scope, auditors))
                       .start());
     }
-    totals = TotalWatch.start(scope, keeper, auditors.layout());
+    totals =
+        TotalWatch.start(
+            scope,
+            keeper,
+            auditors.layout(),
+            () -> Optional.ofNullable(work).map(now -> now.audit.standing()));
     pin = new Pin(scope, tools.store().pins(), keeper);
     pacing = new Pacing(scope, spec, heartbeats, pin, workers, keeper.view().gauges().pace());
     timer =

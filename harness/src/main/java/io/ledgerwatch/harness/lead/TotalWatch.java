@@ -14,6 +14,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.OwnSums;
@@ -21,7 +22,9 @@ import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +53,7 @@ final class TotalWatch {
   private final Loop loop;
   private final FactKeeper keeper;
   private final Layout layout;
+  private final Supplier<Optional<AuditStatus>> audit;
   private final OwnTotal total;
   private final String name;
   private @Nullable CompletableFuture<Void> unwanted;
@@ -60,7 +64,13 @@ final class TotalWatch {
   private long dueAt;
   private long lastNanos;
 
-  private TotalWatch(Loop loop, FactKeeper keeper, Layout layout, OwnTotal total) {
+  private TotalWatch(
+      Loop loop,
+      FactKeeper keeper,
+      Layout layout,
+      Supplier<Optional<AuditStatus>> audit,
+      OwnTotal total) {
+    this.audit = audit;
     this.loop = loop;
     this.keeper = keeper;
     this.layout = layout;
@@ -70,9 +80,10 @@ final class TotalWatch {
     loop.every(PERIOD, this::tick);
   }
 
-  static List<TotalWatch> start(Loop loop, FactKeeper keeper, Layout layout) {
+  static List<TotalWatch> start(
+      Loop loop, FactKeeper keeper, Layout layout, Supplier<Optional<AuditStatus>> audit) {
     return OwnTotal.promisedBy(layout.store()).stream()
-        .map(total -> new TotalWatch(loop, keeper, layout, total))
+        .map(total -> new TotalWatch(loop, keeper, layout, audit, total))
         .toList();
   }
 
@@ -112,7 +123,7 @@ final class TotalWatch {
     OwnSums.Wrong wrong = sums.open(name).orElse(null);
     if (wrong == null && wanted) {
       ask(owed);
-    } else if (wrong != null && facts.verifiedWindow() >= wrong.window() && !isFiled(wrong)) {
+    } else if (wrong != null && !isFiled(wrong) && verifiedBeyond(wrong).isPresent()) {
       settle(wrong);
     }
   }
@@ -200,7 +211,7 @@ final class TotalWatch {
   private void settle(OwnSums.Wrong wrong) {
     String copy = total.copy();
     if (copy == null || wrong.sum().accounts() >= keeper.judge().setting().bank().accounts()) {
-      file(wrong.sum());
+      file(wrong);
       return;
     }
     unwanted = new CompletableFuture<>();
@@ -223,7 +234,7 @@ final class TotalWatch {
     boolean ownHistory = kind.history() == CopyKind.History.OWN;
     boolean unchanged = tokens(now).equals(wrong.tokens());
     if (unchanged && (ownHistory || !kind.downstream() || ++shortInARow >= SHORT_SUMS)) {
-      file(wrong.sum());
+      file(wrong);
     } else if (ownHistory
         && !now.history().isEmpty()
         && wrong.tokens().endsWith(" " + now.history())) {
@@ -242,8 +253,18 @@ final class TotalWatch {
         .anyMatch(one -> one.exhibit().subject().equals(wrong.sum().subject()));
   }
 
-  private void file(Exhibit.Sum sum) {
-    long verified = Objects.requireNonNull(keeper.facts().progress()).position();
+  /**
+   * A position after a sum, once the rows that it added up have passed. No other copy is awaited.
+   */
+  private Optional<Long> verifiedBeyond(OwnSums.Wrong wrong) {
+    String copy = total.copy();
+    List<String> copies = copy == null ? layout.members() : List.of(copy);
+    return audit.get().flatMap(status -> status.passedBeyond(wrong.window(), copies));
+  }
+
+  private void file(OwnSums.Wrong wrong) {
+    Exhibit.Sum sum = wrong.sum();
+    long verified = verifiedBeyond(wrong).orElse(Finding.UNBOUNDED);
     keeper.file(
         List.of(sum.through() == Finding.UNBOUNDED ? sum.through(verified) : sum),
         Check.SUM,

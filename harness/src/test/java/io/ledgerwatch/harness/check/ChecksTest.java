@@ -291,8 +291,10 @@ class ChecksTest {
     Hole crash = new Hole(104, 105, "a crash", "");
     TalliedRead broken = new TalliedRead(SERVED, HISTORY.total(), List.of(crash));
 
-    assertThat(isCovered(broken, broken)).isTrue();
+    COPIES.forEach(copy -> checks.history(copy, first, broken));
+    first.snapshots.put("a", SNAPSHOT);
     checks.history("a", next(), HISTORY);
+    assertThat(checks.coveredThrough(first, 1).on("a").covered()).hasSize(1);
     assertThat(checks.coveredThrough(first, 2).on("a").covered()).isEmpty();
     TalliedRead wide = new TalliedRead(SERVED, HISTORY.total(), REPLACED.holes());
     COPIES.forEach(copy -> checks.history(copy, first, wide));

@@ -106,6 +106,16 @@ class HistoryCoverageTest {
   }
 
   @Test
+  void onlyTheFirstCountsAreKept() {
+    HistoryCoverage all = HistoryCoverage.NONE;
+    for (int window = 1; window < 100; window++) {
+      all = all.merge(on("a", 0, 0).counted(progress(window), window + 1));
+    }
+
+    assertThat(all.transfersBefore()).hasSize(16).containsKey(1L);
+  }
+
+  @Test
   void aStretchThatNoMemberShowedIsNamedAsSuch() {
     assertThat(OPENED.lost("a", 1, 2, CopyCoverage.UNSHOWN).text()).contains("no member's history");
   }

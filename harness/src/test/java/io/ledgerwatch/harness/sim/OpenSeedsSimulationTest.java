@@ -1,23 +1,32 @@
 package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.testing.KnownIssue;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Seeds that show an open bug. A change of timing redraws them, and is then no proof of a fix. */
+/** Open bugs that only some seeds meet. */
 class OpenSeedsSimulationTest {
+  private static final String HALVED = "SETTLES: [0-9.]+ a second, not 160.*PASS";
+  private static final String LAGGING = "SETTLES: lag [0-9]+.*PASS";
+
   @Test
   @KnownIssue(
       value = "the rate is halved for slow scans, to find out that less load does not quicken them",
-      failsWith = "SETTLES: [0-9.]+ a second, not 160.*PASS")
+      failsWith = HALVED)
   void scansThatAreSlowAtAnyRateCostUnderAFifthOfTheLoad() {
-    Schedules.requireStillHold(SlowingSchedule::new, 38);
+    Schedules.requireNoneShows(HALVED, SlowingSchedule::new, withSlowScans(38));
   }
 
   @Test
   @KnownIssue(
       value = "only a snapshot that every copy has finished verifies anything",
-      failsWith = "SETTLES: lag [0-9]+.*PASS")
+      failsWith = LAGGING)
   void andKeepTheAuditWithinAMinute() {
-    Schedules.requireStillHold(SlowingSchedule::new, 8);
+    Schedules.requireNoneShows(LAGGING, SlowingSchedule::new, withSlowScans(8));
+  }
+
+  private static LongStream withSlowScans(long first) {
+    return LongStream.iterate(first, seed -> seed + SlowingSchedule.Slowing.values().length)
+        .limit(100);
   }
 }

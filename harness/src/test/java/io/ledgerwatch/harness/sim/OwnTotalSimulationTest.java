@@ -67,6 +67,7 @@ class OwnTotalSimulationTest {
     TORN_AS_LOAD_ENDS(true),
     ROWS_LEFT_OUT(true),
     TORN_AFTER_THE_LOAD(true),
+    TORN_WHILE_ANOTHER_COPY_IS_DOWN(true),
     NO_MARKER(true),
     FOLLOWER_ALWAYS_SHORT(true),
     MEMBER_REPLACED(false),
@@ -103,6 +104,9 @@ class OwnTotalSimulationTest {
     void plan() {
       long at = strike == Strike.TORN_AS_LOAD_ENDS ? Specs.LOAD.toMillis() - 600 : 2000;
       underLoad(at, at + 100, () -> armed = true);
+      if (strike == Strike.TORN_WHILE_ANOTHER_COPY_IS_DOWN) {
+        underLoad(500, 600, () -> cluster.copy("replica-2").goDown(3_600_000 * World.MILLISECOND));
+      }
       armed = strike == Strike.REFUSED;
       cluster.summing =
           (copy, right) -> armed && isDue() && copy.equals(victim) ? odd(right) : right;

@@ -2,8 +2,13 @@ package io.ledgerwatch.harness.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.mockito.Mockito.mock;
 
 import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.ShardLogs;
+import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Outcome;
@@ -14,9 +19,11 @@ import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.SimStore;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.testing.KnownIssue;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -117,5 +124,42 @@ class FencerTest {
     write(2, "2 0 0 0");
     assertThat(List.of(settle(0), settle(1), settle(2)))
         .allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a marker vouches for no row of another shard, so the receipt is fenced",
+      failsWith = "the receipt that a borrower may lack.*0 1 0 0")
+  void aReceiptStaysBesideABorrowerOfAShardedStore() {
+    Store sharded =
+        new ForwardingStore(store.connect(node)) {
+          @Override
+          public List<String> copies() {
+            return List.of("primary", "mirror");
+          }
+
+          @Override
+          public CopyKind kind(String copy) {
+            return copy.equals("mirror")
+                ? new CopyKind(CopyKind.History.NONE, false, true, true)
+                : CopyKind.MEMBER;
+          }
+
+          @Override
+          public Optional<ShardLogs> shards() {
+            return Optional.of(mock(ShardLogs.class));
+          }
+        };
+    write(0, "0 1 2 3");
+
+    CompletableFuture<List<Transfer>> settled =
+        new Fencer(SPEC, sharded, node)
+            .settle(List.of(new Transfer(STREAM, 0, 1, 2, 3, Outcome.UNKNOWN, 0, false)));
+    world.runUntil(settled::isDone, Duration.ofMinutes(1));
+
+    assertThat(store.get(slot(0)))
+        .asString()
+        .as("the receipt that a borrower may lack")
+        .isEqualTo("0 1 2 3");
   }
 }
