@@ -189,7 +189,7 @@ public final class FactKeeper {
   }
 
   private void release(List<CompletableFuture<Void>> covered) {
-    awaitingSave.removeAll(covered);
+    awaitingSave.subList(0, covered.size()).clear();
     covered.forEach(one -> one.complete(null));
   }
 }
