@@ -43,7 +43,7 @@ public record Telling(Report report, Violation violation) {
     String noticed = "and was noticed at " + time(reportedMillis()) + " UTC";
     if (violation.firstBadCommit() == null) {
       return reply.isPresent()
-          ? "%s The first was %s.".formatted(what(), reply.get())
+          ? "%s One of the first was %s.".formatted(what(), reply.get())
           : "%s It happened %s, %s."
               .formatted(what(), where(), made().map(this::during).orElse(noticed));
     }
