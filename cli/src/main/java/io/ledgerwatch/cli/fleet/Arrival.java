@@ -57,9 +57,11 @@ public record Arrival(RunFolder folder, Path latest) {
     return left;
   }
 
-  void requireLatest() {
+  /** A folder that gives way has ended, so that no restart takes it up again. */
+  void requireLatest() throws IOException {
     Optional<String> named = Files.isReadable(latest) ? RunFolder.read(latest) : Optional.empty();
     if (named.filter(root -> !root.equals(folder.root().toString())).isPresent()) {
+      Files.writeString(folder.ended(), "");
       throw new UsageException(
           "This host was started again for the run in %s, so this folder takes no part."
               .formatted(named.get()));

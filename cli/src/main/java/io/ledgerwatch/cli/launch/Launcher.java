@@ -26,6 +26,7 @@ import io.ledgerwatch.report.View;
 import io.ledgerwatch.report.view.ReportFiles;
 import io.ledgerwatch.wire.ThreadLoop;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -126,7 +127,9 @@ public final class Launcher {
         keep(deployment, objections, interrupt);
       }
     } catch (UsageException refusal) {
-      if (!deployment.rejoined() && ownsFolder.getAsBoolean()) {
+      if (!deployment.rejoined()
+          && ownsFolder.getAsBoolean()
+          && Files.notExists(deployment.folder().ended())) {
         FolderClaim.giveBack(deployment.folder());
       }
       throw refusal;

@@ -31,6 +31,7 @@ class LateHostIT {
           Program next = waiting("tuesday")) {
         assertThat(late.status()).isEqualTo(2);
         assertThat(late.errors()).contains("started again", "tuesday");
+        assertThat(dir.resolve("monday/report.json")).content().contains("inconclusive");
         assertThat(next.process().isAlive()).isTrue();
         next.process().destroy();
         assertThat(next.status()).isEqualTo(3);
