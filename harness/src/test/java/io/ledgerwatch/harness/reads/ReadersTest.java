@@ -498,6 +498,43 @@ class ReadersTest {
   }
 
   @Test
+  @KnownIssue(
+      value = "a list with half a transfer is asked for again only once",
+      failsWith = "the first list")
+  void aChangeThatOneListLeavesOutIsCaughtThoughTheSecondListFails() {
+    start(1, CopyKind.MEMBER, false);
+    store.changesToLeaveOut = 1;
+    world.runUntil(() -> store.changesToLeaveOut <= 0, Duration.ofSeconds(1));
+    store.collectedBelow = Long.MAX_VALUE;
+    run(100);
+    store.collectedBelow = 0;
+    run(1000);
+
+    assertThat(books.values().stream().flatMap(book -> book.open().stream()))
+        .as("the first list")
+        .isNotEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "if a copy cannot report restarts, its answers wait in memory to be judged",
+      failsWith = "the missing account")
+  void aMissingAccountOutlivesItsReaderThoughTheCopyCannotReportRestarts() {
+    startIdle(CopyState.UNKNOWN);
+    store.misread =
+        (copy, key, asked) -> {
+          store.misread = MisreadStore.NONE;
+          world.after(10 * World.MILLISECOND, () -> NODES.forEach(node -> world.node(node).kill()));
+          return 0;
+        };
+    run(1000);
+
+    assertThat(books.values().stream().flatMap(book -> book.open().stream()))
+        .as("the missing account")
+        .isNotEmpty();
+  }
+
+  @Test
   void onlyAnswersUnderLoadCountTowardsAPass() {
     underLoad = false;
     start(1, CopyKind.MEMBER, false);
