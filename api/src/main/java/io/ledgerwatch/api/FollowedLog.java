@@ -9,8 +9,9 @@ package io.ledgerwatch.api;
  */
 public interface FollowedLog extends AutoCloseable {
   /**
-   * Waits a moment, and adds the next commits, in order and each once. The {@code before} column is
-   * ignored. A commit comes without a part only if that part can no longer come.
+   * Waits a moment, and adds the next commits, in order and each once. The {@code before} column
+   * has the value that the log says a write replaces, if it says any. A commit comes without a part
+   * only if that part can no longer come.
    *
    * @return the position through which all has now been given
    * @throws StoreException if the log cannot be read just now
@@ -21,6 +22,24 @@ public interface FollowedLog extends AutoCloseable {
 
   /** Text with which another reader goes on after what has been given so far. */
   String bookmark();
+
+  /**
+   * One line of text that identifies the furthest records that this or an earlier reader has read.
+   */
+  default String lastRead() {
+    return "";
+  }
+
+  /**
+   * Takes an earlier reader's {@link #lastRead}, before the first call of {@link #next}. That
+   * refuses a log which has lost those records since, as they may have been verified.
+   */
+  default void expect(String lastRead) {}
+
+  /**
+   * Takes a page of the accounts that an earlier reader had made, before the first {@link #next}.
+   */
+  default void recall(Rows accounts) {}
 
   /** A number that changes while the log works off what came before this run. */
   long backlog();

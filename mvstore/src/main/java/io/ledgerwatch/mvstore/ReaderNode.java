@@ -2,7 +2,9 @@ package io.ledgerwatch.mvstore;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.FollowedLog;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Longs;
+import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.wire.Method;
@@ -16,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +36,7 @@ public final class ReaderNode implements AutoCloseable {
   private static final Duration BETWEEN_COMPLAINTS = Duration.ofSeconds(10);
 
   private final Function<String, FollowedLog> opener;
+  private final Path dataDir;
   private final TableHost host;
   private final ThreadLoop reading = new ThreadLoop("reader");
 
@@ -40,17 +44,22 @@ public final class ReaderNode implements AutoCloseable {
   private final NavigableMap<Long, String> bookmarks = new TreeMap<>(Map.of(0L, ""));
 
   private volatile String halt = "";
-  private volatile String unjudged = "";
+  private volatile String unjudged;
+  private volatile String brokenChain = "";
   private volatile long lostMarkers;
 
   /** These belong to the reading loop. */
   private long position;
 
+  private ReaderNotes saved;
   private long complainedAt = -1;
   private String failure = "";
 
   private ReaderNode(Function<String, FollowedLog> opener, Network network, Path dataDir) {
     this.opener = opener;
+    this.dataDir = dataDir;
+    saved = ReaderNotes.load(dataDir);
+    unjudged = saved.unjudged();
     host = new TableHost(network, dataDir, Long.MAX_VALUE, new Bookmarking());
   }
 
@@ -62,7 +71,7 @@ public final class ReaderNode implements AutoCloseable {
         TROUBLE,
         (caller, body) ->
             CompletableFuture.completedFuture(
-                new Out().text(node.halt).text(node.unjudged).unsigned(node.lostMarkers)));
+                new Out().text(node.halt).text(node.doubt()).unsigned(node.lostMarkers)));
     node.host.start(
         () -> {
           String bookmark = node.bookmarks.firstEntry().getValue();
@@ -81,6 +90,14 @@ public final class ReaderNode implements AutoCloseable {
   private void open(String bookmark) {
     try {
       FollowedLog log = opener.apply(bookmark);
+      if (!saved.lastRead().isEmpty()) {
+        log.expect(saved.lastRead());
+      }
+      LongStream.iterate(0, key -> key + Table.PAGE_ROWS)
+          .mapToObj(
+              key -> CompletableFuture.supplyAsync(() -> accountsFrom(key), host.loop()).join())
+          .takeWhile(page -> page.values().byteCount() > 0)
+          .forEach(log::recall);
       reading.every(BETWEEN_BOOKMARKS, () -> keepBookmark(log));
       reading.every(BETWEEN_COMPLAINTS, () -> complain(log));
       read(log, new Changes(64));
@@ -90,14 +107,27 @@ public final class ReaderNode implements AutoCloseable {
     }
   }
 
+  private Rows accountsFrom(long first) {
+    Rows page =
+        new Rows(host.table().floor(), new Longs(Table.PAGE_ROWS), new Values(Table.PAGE_ROWS));
+    LongStream.range(first, first + Table.PAGE_ROWS).forEach(page.keys()::add);
+    host.table().readLatest(page.keys(), page.values(), new Longs(Table.PAGE_ROWS));
+    return page;
+  }
+
   /** A call that fails may have added commits, so the next one goes on with the same columns. */
   private void read(FollowedLog log, Changes changes) {
     try {
       long through = log.next(changes);
       position = through;
       failure = "";
-      unjudged = log.unjudged();
+      unjudged = unjudged.isEmpty() ? log.unjudged() : unjudged;
       lostMarkers = log.lostMarkers();
+      ReaderNotes notes = new ReaderNotes(log.lastRead(), doubt());
+      if (!notes.equals(saved)) {
+        notes.save(dataDir);
+        saved = notes;
+      }
       host.loop().execute(() -> apply(log, changes, through));
     } catch (StoreException e) {
       failure = String.valueOf(e.getMessage());
@@ -117,20 +147,37 @@ public final class ReaderNode implements AutoCloseable {
     reading.execute(() -> read(log, new Changes(64)));
     Table table = host.table();
     for (int i = 0; i < changes.size(); i++) {
-      if (changes.versions().get(i) > table.applied() && !isThere(changes, i)) {
-        table.put(changes.versions().get(i), changes.keys().get(i), changes.after(), i);
+      if (changes.versions().get(i) > table.applied()) {
+        write(table, changes, i);
       }
     }
     host.advance(Math.max(table.applied(), through));
   }
 
-  /** An update of some other column changes nothing, and the members list none. */
-  private boolean isThere(Changes changes, int i) {
+  private void write(Table table, Changes changes, int i) {
+    long version = changes.versions().get(i);
     Longs key = new Longs(1);
     key.add(changes.keys().get(i));
     Values held = new Values(1);
-    host.table().readLatest(key, held, new Longs(1));
-    return held.same(0, changes.after(), i);
+    table.readLatest(key, held, new Longs(1));
+    boolean update = !changes.before().isAbsent(i) && !changes.after().isAbsent(i);
+    // Up to the floor, a restored row may be newer than the write.
+    if (update
+        && version > table.floor()
+        && !held.same(0, changes.before(), i)
+        && brokenChain.isEmpty()) {
+      brokenChain =
+          "had a record that replaces a value of %s which no record before it had left there."
+              .formatted(Keys.name(key.get(0)));
+    }
+    // An update of some other column changes nothing, and the members list none.
+    if (!held.same(0, changes.after(), i)) {
+      table.put(version, key.get(0), changes.after(), i);
+    }
+  }
+
+  private String doubt() {
+    return unjudged.isEmpty() ? brokenChain : unjudged;
   }
 
   private void keepBookmark(FollowedLog log) {
