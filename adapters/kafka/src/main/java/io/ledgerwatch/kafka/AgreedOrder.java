@@ -141,7 +141,7 @@ final class AgreedOrder implements StoreOrder {
       out.add(
           rows.versions().get(i) - commit.position + given,
           rows.keys().get(i),
-          null,
+          rows.before().get(i),
           rows.after().get(i));
     }
     // A bookmark is of use only where no commit has moved across it.

@@ -1,14 +1,17 @@
 package io.ledgerwatch.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.sql.SqlTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,33 +33,33 @@ import org.slf4j.LoggerFactory;
 final class Assembler {
   private static final Logger LOG = LoggerFactory.getLogger(Assembler.class);
   private static final int LOGGED_LOSSES = 20;
+  private static final int WAITING_COMMITS = 50_000;
 
   /** Commits change places by far less than this, on the store's own clock. */
   private static final long SURELY_EARLIER_MILLIS = 5_000;
 
   private final Bookmark from;
-  private final long firstBalance;
   private final BiConsumer<Unjudged, String> unjudged;
   private final GivenCommits given;
   private final BrokenLinks links;
+  private final Balances balances;
+  private final MissingRows missing;
+  private final RecalledRows recalled = new RecalledRows();
+  private final MovedRows moved = new MovedRows();
   private final List<Lane> lanes = new ArrayList<>();
   private final Map<String, OpenCommit> open = new HashMap<>();
   private final Deque<OpenCommit> announced = new ArrayDeque<>();
 
-  /** The rows of the first announced commit that have left their lanes. */
-  private final List<RowEvent> taken = new ArrayList<>();
-
-  private final Map<SqlTable, Integer> takenByTable = new EnumMap<>(SqlTable.class);
-
   /** Writes that belong to no announced commit. They are given together, before the next one. */
-  private final Map<Long, RowEvent> strays = new LinkedHashMap<>();
+  private final List<Lane.Waiting> strays = new ArrayList<>();
 
-  private int looked;
+  /** Of the first announced commit. */
+  private @Nullable Draft draft;
+
   private long givenOffset;
   private boolean inRun;
   private int losses;
   private long lostMarkers;
-  private @Nullable BalanceSpelling spelling;
 
   /** Takes each commit, with any strays at the position before. */
   interface Output {
@@ -66,20 +69,24 @@ final class Assembler {
   Assembler(
       Bookmark from, long firstBalance, int remembered, BiConsumer<Unjudged, String> unjudged) {
     this.from = from;
-    this.firstBalance = firstBalance;
     this.unjudged = unjudged;
+    balances = new Balances(from.spelling(), firstBalance);
     given = new GivenCommits(from.horizon(), remembered);
-    links = new BrokenLinks(from.values());
+    links = new BrokenLinks(from.values(), balances::read);
     givenOffset = from.given();
     inRun = givenOffset != Bookmark.NONE || from.runMillis() == 0;
-    spelling = from.spelling();
+    missing = new MissingRows(lanes, announced, links, moved);
+  }
+
+  void recall(Rows accounts) {
+    balances.recall(accounts);
   }
 
   void add(Lane lane) {
     lanes.add(lane);
   }
 
-  void take(Boundary boundary, long offset) {
+  void take(Boundary boundary, long offset, long sentMillis) {
     SourceCommit source = boundary.commit();
     if (!inRun && source.millis() < from.runMillis()) {
       given.addEarlier(source);
@@ -98,37 +105,40 @@ final class Assembler {
         announced.add(commit);
       }
       if (commit.equals(announced.getLast()) && !commit.hasEnd()) {
-        commit.announce(boundary, offset);
+        commit.announce(boundary, offset, sentMillis);
       }
     }
   }
 
-  void take(RowEvent event, Lane lane, long offset) {
-    if (lane.isEarlier(event, from.runMillis())) {
+  void take(RowEvent event, Lane lane, long offset, long sentMillis) {
+    if (lane.isEarlier(event, from.runMillis())
+        && !(event.namesNoCommit() && sentMillis > from.markSent())) {
       return;
     }
-    if (event.commit().equals(RowEvent.NO_COMMIT)) {
-      stray(event, lane, offset, "names no transaction");
-    } else if (!given.has(event.commit())) {
-      opened(event.commit()).offer(event, lane, offset);
-    } else if (given.differs(event)) {
-      stray(event, lane, offset, "repeats a commit with another value");
+    moved.saw(event.key(), lane);
+    if (lane.wasJudged(offset)) {
+      recalled.add(balances.read(event));
+    } else if (!event.namesNoCommit() && !given.has(event.commit())) {
+      opened(event.commit()).offer(event, lane, offset, sentMillis);
+    } else if (event.namesNoCommit() || differs(event)) {
+      // It keeps its place behind the rows that it may overwrite.
+      lane.add(event, new OpenCommit(event.commit()), offset, sentMillis);
+    } else {
+      lane.repeated(offset);
     }
   }
 
   /** Gives the next commits, as long as they are whole. */
   void giveWhole(Output into) {
-    give(into, commit -> false);
+    give(into, next -> false);
   }
 
   /**
    * Also gives those whose rest cannot come. Every partition that the topics had when the last
    * record was read must have its lane.
-   *
-   * @param compacted whether a table's topic may be compacted
    */
-  void giveAll(Output into, Predicate<SqlTable> compacted) {
-    give(into, commit -> isOver(commit, compacted));
+  void giveAll(Output into, MissingRows.Partitions partitions) {
+    give(into, next -> isOver(next, partitions));
   }
 
   /** Leaves room for strays before each commit, and for a snapshot's mark before all. */
@@ -137,35 +147,32 @@ final class Assembler {
   }
 
   boolean hasGivenAnAccount() {
-    return spelling != null;
+    return balances.spelling() != null;
   }
 
   long lostMarkers() {
     return lostMarkers;
   }
 
-  int waitingCommits() {
-    return announced.size();
+  /** Whether the transaction topic has been read far enough ahead. */
+  boolean isFull() {
+    return announced.size() > WAITING_COMMITS;
   }
 
   /** What holds the next commit up, if any record of one has come. */
   Optional<String> awaited() {
-    OpenCommit next = announced.peek();
+    Draft next = next();
     if (next == null) {
       return open.isEmpty()
           ? Optional.empty()
           : Optional.of("rows have come, but no record of their commit in the transaction topic");
     }
-    List<String> late =
-        lanes.stream()
-            .filter(lane -> (!next.hasEnd() || lacks(next, lane.table())) && !lane.hasPassed(next))
-            .map(Lane::name)
-            .toList();
+    List<String> late = missing.late(next);
     return Optional.of(
         "the commit %s lacks %s, which may yet come in %s"
             .formatted(
-                next.source().id(),
-                next.hasEnd() ? "rows" : "its END, or rows",
+                next.commit().source().id(),
+                next.commit().hasEnd() ? "rows" : "its END, or rows",
                 late.isEmpty()
                     ? "a topic that is not there; no transform may rename topics"
                     : late));
@@ -173,15 +180,17 @@ final class Assembler {
 
   Bookmark bookmark() {
     Map<String, Lane.Place> places = new TreeMap<>(from.lanes());
-    lanes.forEach(lane -> places.put(lane.name(), lane.place()));
-    // The next commit's rows may have left their lanes.
-    List<Lane.Waiting> rows = announced.isEmpty() ? List.of() : announced.getFirst().rows();
+    lanes.forEach(lane -> places.put(lane.name(), lane.place(given.oldestOffset())));
+    // These have left their lanes, and are not given yet.
+    List<Lane.Waiting> rows = new ArrayList<>(strays);
+    rows.addAll(announced.isEmpty() ? List.of() : announced.getFirst().copies());
     rows.forEach(
         row ->
             places.computeIfPresent(
                 row.lane().name(), (name, place) -> place.atMost(row.offset())));
     return new Bookmark(
         from.sentFrom(),
+        from.markSent(),
         from.runMillis(),
         given.horizon(),
         Math.max(from.recallFrom(), given.oldestOffset()),
@@ -189,48 +198,71 @@ final class Assembler {
         places,
         links.known(),
         from.bodies(),
-        spelling);
+        balances.spelling());
   }
 
   private OpenCommit opened(SourceCommit source) {
     return open.computeIfAbsent(source.id(), id -> new OpenCommit(source));
   }
 
-  private void give(Output output, Predicate<OpenCommit> over) {
+  private @Nullable Draft next() {
+    if (draft == null && !announced.isEmpty()) {
+      draft = new Draft(announced.getFirst());
+    }
+    return draft;
+  }
+
+  private void give(Output output, Predicate<Draft> over) {
     // Rows of no announced commit would stay in a quiet lane for good, and could fill a busy one.
     OpenCommit first = announced.peek();
     if (first != null) {
       lanes.forEach(lane -> clear(lane, row -> isSurelyBefore(row, first.source())));
     }
-    for (OpenCommit next = announced.peek(); next != null; next = announced.peek()) {
-      requireReceipts(next);
-      gather(next);
-      boolean whole =
-          next.hasEnd()
-              && !lacks(next, SqlTable.ACCOUNT)
-              && !lacks(next, SqlTable.RECEIPT)
-              && !lacks(next, SqlTable.MARKER);
-      if (!whole && !over.test(next)) {
+    for (Draft next = next(); next != null; next = next()) {
+      Draft commit = next;
+      requireReceipts(commit.commit());
+      commit.gather(row -> reach(row, commit));
+      if (!commit.isWhole() && !over.test(commit)) {
         return;
       }
-      givenOffset = next.offset();
-      Changes into = new Changes(taken.size());
-      lostMarkers += lacks(next, SqlTable.MARKER) ? 1 : 0;
-      strays.values().forEach(row -> write(row, position() - 1, into));
-      long[] contents = new long[taken.size()];
-      for (int i = 0; i < contents.length; i++) {
-        write(taken.get(i), position(), into);
-        contents[i] = taken.get(i).content();
-      }
-      output.commit(next.source(), position(), into);
-      Arrays.sort(contents);
-      given.add(next.source(), givenOffset, whole ? contents : null);
-      open.remove(announced.remove().source().id());
-      next.rows().forEach(row -> row.lane().given(row.offset()));
-      strays.clear();
-      taken.clear();
-      takenByTable.clear();
-      looked = 0;
+      give(commit, output);
+    }
+  }
+
+  private void give(Draft next, Output output) {
+    OpenCommit commit = next.commit();
+    List<RowEvent> rows = next.rows().stream().map(Lane.Waiting::event).toList();
+    if (!hasGivenAnAccount()) {
+      rows.forEach(row -> requireFitOpening(row, commit));
+    }
+    balances.learn(rows);
+    givenOffset = commit.offset();
+    lostMarkers += next.lacks(SqlTable.MARKER) ? 1 : 0;
+    Changes into = new Changes(rows.size());
+    if (!strays.isEmpty()) {
+      writeStraysBefore(next, into);
+    }
+    long[] contents = new long[rows.size()];
+    for (int i = 0; i < contents.length; i++) {
+      RowEvent row = balances.read(rows.get(i));
+      write(row, row.before(), position(), into);
+      contents[i] = row.content();
+    }
+    output.commit(commit.source(), position(), into);
+    Arrays.sort(contents);
+    given.add(commit.source(), givenOffset, next.lacksRows() ? null : contents);
+    open.remove(announced.remove().source().id());
+    next.rows().forEach(this::leave);
+    next.repeats().forEach(this::dismiss);
+    draft = null;
+  }
+
+  private void leave(Lane.Waiting row) {
+    row.lane().given(row);
+    if (row.event().key() == Lane.HEARTBEAT) {
+      lanes.stream()
+          .filter(lane -> lane.table() == SqlTable.MARKER && !lane.equals(row.lane()))
+          .forEach(Lane::idle);
     }
   }
 
@@ -245,123 +277,169 @@ final class Assembler {
     }
   }
 
-  /** Takes a commit's rows from their lanes. One that is behind a later commit's came too late. */
-  private void gather(OpenCommit commit) {
-    for (; looked < commit.rows().size(); looked++) {
-      Lane lane = commit.rows().get(looked).lane();
-      clear(lane, row -> row.commit().offset() < commit.offset());
-      Lane.Waiting row = lane.takeIf(first -> first.commit().equals(commit));
-      if (row != null) {
-        taken.add(row.event());
-        takenByTable.merge(lane.table(), 1, Integer::sum);
+  private void requireFitOpening(RowEvent row, OpenCommit commit) {
+    if (commit.hasEnd() && !commit.isResumed() && commit.count(SqlTable.of(row.key())) == 0) {
+      throw new IllegalArgumentException(
+          "the transaction topic counts rows under another table than their topic's; no transform may rename topics, and a partitioned table needs publish.via.partition.root=true");
+    }
+    if (from.runMillis() == 0
+        && row.replacesAValue()
+        && (row.key() == Lane.HEARTBEAT || Keys.table(row.key()) != Keys.MARKERS)
+        && !links.known().containsKey(row.key())) {
+      throw new IllegalArgumentException(
+          "the topics no longer reach back to the run's first commit; raise their retention.ms and min.compaction.lag.ms");
+    }
+  }
+
+  /** Takes a row from its lane, with those before it, unless it is behind a later commit's. */
+  private void reach(Lane.Waiting row, Draft next) {
+    Lane lane = row.lane();
+    while (true) {
+      clear(
+          lane,
+          first ->
+              isSpare(first)
+                  || (!first.commit().isAnnounced()
+                      && !next.has(row)
+                      && isLeftOut(first, next.commit())));
+      Lane.Waiting first =
+          lane.takeIf(one -> one.commit().equals(next.commit()) && one.offset() <= row.offset());
+      if (first == null) {
+        return;
       }
+      next.add(first);
     }
   }
 
   /**
-   * Takes the first rows from a lane: those that came too late, and those of unannounced commits.
+   * In a topic that has grown, a row that is first sent in a replay may be behind later commits. It
+   * is overtaken only if one of those wrote the same row there.
    */
-  private void clear(Lane lane, Predicate<Lane.Waiting> earlier) {
-    for (Lane.Waiting row = lane.takeIf(earlier); row != null; row = lane.takeIf(earlier)) {
-      open.remove(row.commit().source().id());
-      if (!given.has(row.event().commit())) {
-        stray(row.event(), lane, row.offset(), "is of a commit that the transaction topic lacks");
-      }
-    }
+  private void reachBehindLaterCommits(Lane lane, Draft next) {
+    lane.takeAll(row -> !row.event().namesNoCommit() && isSpare(row) && !differs(row.event()));
+    Set<Long> overtaken = new HashSet<>();
+    lane.takeAll(
+            row -> {
+              if (!row.commit().equals(next.commit())) {
+                overtaken.add(row.event().key());
+              }
+              return !overtaken.contains(row.event().key());
+            })
+        .forEach(next::add);
   }
 
-  private void stray(RowEvent event, Lane lane, long offset, String why) {
-    strays.put(event.key(), event);
-    if (losses++ < LOGGED_LOSSES) {
-      LOG.warn("Offset {} of {} {}: {}", offset, lane.name(), why, event.commit().id());
-    }
-  }
-
-  private boolean lacks(OpenCommit commit, SqlTable table) {
-    return takenByTable.getOrDefault(table, 0) < commit.count(table);
-  }
-
-  private boolean isOver(OpenCommit commit, Predicate<SqlTable> compacted) {
-
-    List<SqlTable> doubtful =
-        Stream.of(SqlTable.values())
-            .filter(table -> !commit.hasEnd() || lacks(commit, table))
-            .toList();
-    if (!(commit.hasEnd()
-        ? doubtful.stream().allMatch(table -> isLost(commit, table))
-        : isOverWithoutEnd(commit))) {
+  private boolean isOver(Draft next, MissingRows.Partitions partitions) {
+    lanes.stream()
+        .filter(lane -> moved.in(lane.table()))
+        .forEach(lane -> reachBehindLaterCommits(lane, next));
+    if (!missing.isOver(next, partitions)) {
       return false;
     }
-    lanes.stream()
-        .filter(lane -> doubtful.contains(lane.table()))
-        .forEach(lane -> requireKept(lane, compacted));
+    OpenCommit commit = next.commit();
     if (!commit.hasEnd()) {
       unjudged.accept(Unjudged.BOUNDARY, "The commit " + commit.source().id() + " has no END");
-    } else if (losses++ < LOGGED_LOSSES) {
+    } else if (next.lacksRows() && losses++ < LOGGED_LOSSES) {
       LOG.warn(
           "The commit {}, whose END is at offset {} of the transaction topic, has lost rows of {}",
           commit.source().id(),
           commit.offset(),
-          doubtful.stream().map(SqlTable::label).toList());
+          Stream.of(SqlTable.values()).filter(next::lacks).map(SqlTable::label).toList());
     }
     return true;
   }
 
+  private void clear(Lane lane, Predicate<Lane.Waiting> earlier) {
+    for (Lane.Waiting row = lane.takeIf(earlier); row != null; row = lane.takeIf(earlier)) {
+      open.remove(row.commit().source().id());
+      dismiss(row);
+    }
+  }
+
+  /** Drops a true repeat, and makes a stray of any other row that is not given with a commit. */
+  private void dismiss(Lane.Waiting row) {
+    if (row.event().namesNoCommit()) {
+      stray(row, "names no transaction");
+    } else if (!given.has(row.event().commit())) {
+      stray(row, "is of a commit that the transaction topic lacks");
+    } else if (differs(row.event())) {
+      stray(row, "repeats a commit with another value");
+      unjudged.accept(
+          Unjudged.CHANGED_REPEAT,
+          "The commit " + row.event().commit().id() + " came in two forms");
+    }
+  }
+
+  private boolean differs(RowEvent repeat) {
+    return balances.readings(repeat).allMatch(row -> given.differs(row) || recalled.differs(row));
+  }
+
+  private void stray(Lane.Waiting row, String why) {
+    strays.add(row);
+    if (losses++ < LOGGED_LOSSES) {
+      LOG.warn(
+          "Offset {} of {} {}: {}",
+          row.offset(),
+          row.lane().name(),
+          why,
+          row.event().commit().id());
+    }
+  }
+
+  /** Whether a row is surely no part of a commit that is still to be given. */
+  private boolean isSpare(Lane.Waiting row) {
+    return row.commit().isAnnounced()
+        ? row.commit().offset() <= givenOffset
+        : row.event().namesNoCommit() || given.has(row.event().commit());
+  }
+
   private boolean isSurelyBefore(Lane.Waiting row, SourceCommit next) {
+    return isSpare(row)
+        || (!row.commit().isAnnounced() && isBefore(row, next, SURELY_EARLIER_MILLIS));
+  }
+
+  /**
+   * Whether the transaction topic lacks the commit of a row that is in front of the next commit's.
+   * It may instead be a later commit, in front of a repeat.
+   */
+  private boolean isLeftOut(Lane.Waiting row, OpenCommit next) {
+    return (!moved.in(row.lane().table()) && isBefore(row, next.source(), 0))
+        || row.event().commit().millis() + SURELY_EARLIER_MILLIS
+            < announced.getLast().source().millis()
+        || isFull();
+  }
+
+  private static boolean isBefore(Lane.Waiting row, SourceCommit next, long byMillis) {
     SourceCommit own = row.event().commit();
-    return given.has(own)
-        || (!row.commit().isAnnounced()
-            && own.origin().equals(next.origin())
-            && own.order() < next.order()
-            && own.millis() + SURELY_EARLIER_MILLIS < next.millis());
+    return own.origin().equals(next.origin())
+        && own.order() < next.order()
+        && own.millis() + byMillis <= next.millis();
   }
 
-  private boolean isLost(OpenCommit commit, SqlTable table) {
-    List<Lane> own = lanes.stream().filter(lane -> lane.table() == table).toList();
-    Set<Lane> beyond = commit.lanesBeyondWhatIsMissing(table);
-    List<Lane> silent =
-        own.stream().filter(lane -> !beyond.contains(lane) && !lane.hasPassed(commit)).toList();
-    return silent.isEmpty()
-        ? !own.isEmpty()
-        : silent.stream().noneMatch(Lane::isBusy) && links.explain(announced, table);
-  }
-
-  /** A marker is a commit by itself. Other rows can come only in the partitions that are in use. */
-  private boolean isOverWithoutEnd(OpenCommit commit) {
-    return announced.size() > 1
-        && (takenByTable.containsKey(SqlTable.MARKER)
-            || lanes.stream().allMatch(lane -> !mayHold(lane) || lane.hasPassed(commit)));
-  }
-
-  private boolean mayHold(Lane lane) {
-    return lane.isBusy()
-        || (lane.table() == SqlTable.RECEIPT && !takenByTable.containsKey(SqlTable.RECEIPT));
-  }
-
-  /** What a broker has removed by its own settings is no loss of the pipeline's. */
-  private static void requireKept(Lane lane, Predicate<SqlTable> compacted) {
-    if (lane.mayBeTrimmed()) {
-      throw new IllegalArgumentException(
-          "records of %s may have been deleted before they were read; raise its retention.ms and retention.bytes"
-              .formatted(lane.name()));
+  private void writeStraysBefore(Draft next, Changes into) {
+    Map<Long, RowEvent> last = new LinkedHashMap<>();
+    List<Lane.Waiting> later = new ArrayList<>();
+    for (Lane.Waiting row : strays) {
+      if (next.precedes(row)) {
+        later.add(row);
+      } else {
+        last.put(row.event().key(), row.event());
+      }
     }
-    if (lane.hasGap() && compacted.test(lane.table())) {
-      throw new IllegalArgumentException(
-          "%s may have been compacted before it was read; set its min.compaction.lag.ms to the run's length, or cleanup.policy=delete"
-              .formatted(lane.name()));
+    strays.clear();
+    strays.addAll(later);
+    if (!hasGivenAnAccount()) {
+      balances.learn(List.copyOf(last.values()));
     }
+    last.values().forEach(row -> write(balances.read(row), null, position() - 1, into));
   }
 
-  private void write(RowEvent row, long position, Changes into) {
+  private void write(RowEvent row, @Nullable String before, long position, Changes into) {
     links.given(row.key(), String.valueOf(row.after()));
-    String after = row.after();
-    if (after == null || Keys.table(row.key()) != Keys.ACCOUNTS) {
-      into.add(position, row.key(), null, after == null ? null : from.bodies().read(after));
-      return;
-    }
-    if (spelling == null) {
-      spelling = BalanceSpelling.learn(after, firstBalance);
-    }
-    into.add(position, row.key(), null, spelling.read(after));
+    balances.given(row, position);
+    into.add(position, row.key(), bytes(before), bytes(row.after()));
+  }
+
+  private static byte @Nullable [] bytes(@Nullable String value) {
+    return value == null ? null : value.getBytes(UTF_8);
   }
 }

@@ -29,10 +29,15 @@ enum BodySpelling {
     return encoder.apply(body.getBytes(UTF_8));
   }
 
-  /** What is spelled otherwise stays as it is, and the audit finds it malformed. */
+  /**
+   * A connector may change between the spellings of bytes. Bodies are ASCII, which starts with a
+   * digit in hexadecimal and never in Base64. What is spelled otherwise stays as it is, and the
+   * audit finds it malformed.
+   */
   byte[] read(String spelled) {
     try {
-      return decoder.apply(spelled);
+      boolean hex = !spelled.isEmpty() && Character.isDigit(spelled.charAt(0));
+      return (this == TEXT ? TEXT : hex ? HEX : BASE64).decoder.apply(spelled);
     } catch (IllegalArgumentException malformed) {
       return spelled.getBytes(UTF_8);
     }

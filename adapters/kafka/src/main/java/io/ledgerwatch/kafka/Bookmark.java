@@ -8,6 +8,7 @@ import tools.jackson.databind.json.JsonMapper;
  * All that a reader needs to go on, apart from the topics. It does not grow with the run.
  *
  * @param sentFrom a time by Kafka's stamps before which the run has no record
+ * @param markSent Kafka's stamp on the run's mark
  * @param runMillis when the store committed the run's mark; 0 if that came in a snapshot
  * @param recallFrom the offset in the transaction topic of the oldest commit that is not behind the
  *     horizon
@@ -17,6 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 record Bookmark(
     long sentFrom,
+    long markSent,
     long runMillis,
     OldCommits horizon,
     long recallFrom,
@@ -30,10 +32,15 @@ record Bookmark(
   /** Allows for brokers or workers whose clocks differ. What is read too early is passed over. */
   private static final long SLACK_MILLIS = 60_000;
 
-  /** Before a run's mark, which has this stamp in Kafka. */
+  /** Before a run's mark, which has this stamp in Kafka. The record may be a late repeat. */
   static Bookmark at(SourceCommit mark, long sentMillis, BodySpelling bodies) {
     return new Bookmark(
-        Math.max(0, sentMillis - (mark.equals(RowEvent.SNAPSHOT) ? 0 : SLACK_MILLIS)),
+        Math.max(
+            0,
+            mark.equals(RowEvent.SNAPSHOT)
+                ? sentMillis
+                : Math.min(sentMillis, mark.millis()) - SLACK_MILLIS),
+        sentMillis,
         mark.millis(),
         OldCommits.before(mark),
         NONE,

@@ -4,6 +4,7 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.sql.SqlTable;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * Proves a loss beside a partition that stays quiet. A row's records share a partition, so one that
@@ -15,8 +16,10 @@ final class BrokenLinks {
 
   private final Map<Long, String> values = new HashMap<>();
   private final int[] rows = new int[SqlTable.values().length];
+  private final UnaryOperator<RowEvent> decoder;
 
-  BrokenLinks(Map<Long, String> known) {
+  BrokenLinks(Map<Long, String> known, UnaryOperator<RowEvent> decoder) {
+    this.decoder = decoder;
     known.forEach(this::given);
   }
 
@@ -42,7 +45,7 @@ final class BrokenLinks {
       unexplained += commit.count(table);
       for (Lane.Waiting row : commit.rows()) {
         if (row.lane().table() == table) {
-          RowEvent event = row.event();
+          RowEvent event = decoder.apply(row.event());
           String earlier = last.put(event.key(), String.valueOf(event.after()));
           boolean broken =
               earlier == null

@@ -3,14 +3,19 @@ package io.ledgerwatch.kafka;
 import io.ledgerwatch.sql.SqlTable;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
@@ -23,7 +28,7 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** The clients of one reader. They join no group, and make no topic. */
-final class Brokers implements AutoCloseable {
+final class Brokers implements Topics {
   private static final int PATIENCE_MILLIS = 10_000;
 
   private final KafkaOptions options;
@@ -56,14 +61,13 @@ final class Brokers implements AutoCloseable {
     }
   }
 
-  KafkaConsumer<byte[], byte[]> consumer() {
+  @Override
+  public Consumer<byte[], byte[]> consumer() {
     return consumer;
   }
 
-  /**
-   * The partitions that the run's four topics have now. Debezium makes each at its first record.
-   */
-  List<TopicPartition> partitions() {
+  @Override
+  public List<TopicPartition> partitions() {
     String transactions = options.transactions().topic();
     List<String> topics =
         Stream.concat(Stream.of(transactions), Stream.of(SqlTable.values()).map(options::topic))
@@ -85,14 +89,23 @@ final class Brokers implements AutoCloseable {
     return all;
   }
 
-  /** Whether the brokers may take records out of the middle of a topic, or will not say. */
-  boolean mayCompact(String topic) {
+  @Override
+  public Map<TopicPartition, Long> ends(Collection<TopicPartition> partitions) {
+    Map<TopicPartition, OffsetSpec> asked =
+        partitions.stream().collect(Collectors.toMap(one -> one, one -> OffsetSpec.latest()));
+    return await(admin.listOffsets(asked).all()).entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, one -> one.getValue().offset()));
+  }
+
+  @Override
+  public Optional<Boolean> compacts(String topic) {
     try {
       ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-      return await(admin.describeConfigs(List.of(resource)).all()).values().stream()
-          .anyMatch(config -> config.get("cleanup.policy").value().contains("compact"));
+      return Optional.of(
+          await(admin.describeConfigs(List.of(resource)).all()).values().stream()
+              .anyMatch(config -> config.get("cleanup.policy").value().contains("compact")));
     } catch (AuthorizationException denied) {
-      return true;
+      return Optional.empty();
     }
   }
 

@@ -8,6 +8,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /**
  * Reads Debezium's records. One that it cannot use is an {@link IllegalArgumentException}, whose
@@ -33,8 +35,18 @@ final class DebeziumJson {
 
   RowEvent row(SqlTable table, byte[] record) {
     RowFields fields = new RowFields(table);
-    rows.computeIfAbsent(table, any -> new JsonFields()).ofRecord(record, fields::field);
-    return fields.event();
+    return fields.event(
+        rows.computeIfAbsent(table, any -> new JsonFields()).ofRecord(record, fields::field));
+  }
+
+  /** The schema of one field of a struct, or a missing node. */
+  private static JsonNode part(JsonNode struct, String name) {
+    for (JsonNode field : struct.path("fields")) {
+      if (name.equals(field.path("field").asString(""))) {
+        return field;
+      }
+    }
+    return MissingNode.getInstance();
   }
 
   private final class BoundaryFields {
@@ -147,7 +159,7 @@ final class DebeziumJson {
       }
     }
 
-    RowEvent event() {
+    RowEvent event(JsonNode schema) {
       if (operation.length() != 1 || !"cudr".contains(operation)) {
         throw new IllegalArgumentException(
             "is no change to a row in Debezium's envelope; take ExtractNewRecordState and the like out of the connector's transforms");
@@ -158,13 +170,19 @@ final class DebeziumJson {
             "has no column %s; see column.include.list, and options.account_id and account_balance"
                 .formatted(row.id == null ? row.idColumn : row.valueColumn));
       }
-      return new RowEvent(
-          operation.equals("r") ? RowEvent.SNAPSHOT : commit(),
-          gtid.isEmpty() ? lsn : ordinal,
-          ordinal,
-          table.key(row.id),
-          before.value,
-          after.value);
+      boolean text = table == SqlTable.ACCOUNT && (before.quoted || after.quoted);
+      JsonNode column =
+          text ? part(part(schema, "after"), after.valueColumn) : MissingNode.getInstance();
+      RowEvent event =
+          new RowEvent(
+              operation.equals("r") ? RowEvent.SNAPSHOT : commit(),
+              gtid.isEmpty() ? lsn : ordinal,
+              ordinal,
+              table.key(row.id),
+              before.value,
+              after.value,
+              text);
+      return column.isMissingNode() ? event : event.read(BalanceSpelling.of(column)::read);
     }
 
     private SourceCommit commit() {
@@ -186,6 +204,7 @@ final class DebeziumJson {
     private final String valueColumn;
     private @Nullable Long id;
     private @Nullable String value;
+    private boolean quoted;
     private int scale;
     private String digits = "";
 
@@ -198,10 +217,13 @@ final class DebeziumJson {
       if (name.equals(idColumn) && json.hasToken(JsonToken.VALUE_NUMBER_INT)) {
         id = json.getLongValue();
       } else if (name.equals(valueColumn)) {
-        value =
+        quoted = json.hasToken(JsonToken.VALUE_STRING);
+        boolean asItIs = quoted || json.hasToken(JsonToken.VALUE_NUMBER_INT);
+        String text =
             JsonFields.ofObject(json, this::numeric)
                 ? BalanceSpelling.ofBase64(digits, scale)
                 : json.getValueAsString("NULL");
+        value = asItIs ? text : SqlTable.plain(text);
       }
     }
 

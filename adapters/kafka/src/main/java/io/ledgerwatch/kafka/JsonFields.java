@@ -9,14 +9,20 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
 
 /** Walks one record's JSON without building a tree. */
 final class JsonFields {
   private static final JsonFactory JSON = new JsonFactory();
   private static final byte[] WITH_SCHEMA = "{\"schema\":".getBytes(UTF_8);
+  private static final byte[] NO_SCHEMA = {};
 
   /** What came before the last payload. A schema is most of a record, and seldom changes. */
-  private byte[] schema = new byte[0];
+  private byte[] schema = NO_SCHEMA;
+
+  private JsonNode schemaTree = MissingNode.getInstance();
 
   /** Takes the value at which a parser stands. What it leaves unread is passed over. */
   interface Visitor {
@@ -26,10 +32,15 @@ final class JsonFields {
   /**
    * Visits the fields of a record, or of its payload if it has a schema.
    *
+   * @return its schema, or a missing node
    * @throws IllegalArgumentException if it is no JSON
    */
-  void ofRecord(byte[] record, Visitor visitor) {
+  JsonNode ofRecord(byte[] record, Visitor visitor) {
     int from = startsWith(record, schema) ? schema.length : 0;
+    if (from == 0) {
+      schema = NO_SCHEMA;
+      schemaTree = MissingNode.getInstance();
+    }
     try (JsonParser parser =
         JSON.createParser(ObjectReadContext.empty(), record, from, record.length - from)) {
       parser.nextToken();
@@ -39,6 +50,7 @@ final class JsonFields {
               visitor.field(name, value);
               return;
             }
+            schemaTree = JsonMapper.shared().readTree(record).path("schema");
             if (from == 0 && startsWith(record, WITH_SCHEMA)) {
               schema = Arrays.copyOf(record, (int) value.currentTokenLocation().getByteOffset());
             }
@@ -47,6 +59,7 @@ final class JsonFields {
       if (!ofObject(parser, unwrapping)) {
         throw notJson(null);
       }
+      return schemaTree;
     } catch (JacksonException e) {
       throw notJson(e);
     }

@@ -8,32 +8,62 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A commit of which some record has come, and that has not been given yet. */
 final class OpenCommit {
   private final List<Lane.Waiting> rows = new ArrayList<>(4);
+  private final List<Lane.Waiting> copies = new ArrayList<>(4);
   private final Set<Long> identities = new HashSet<>(8);
   private SourceCommit source;
   private long offset = Bookmark.NONE;
   private @Nullable Map<SqlTable, Integer> counts;
+
+  /** Kafka's stamp on its last BEGIN, if it has more than one. */
+  private long resumedMillis = Bookmark.NONE;
 
   OpenCommit(SourceCommit source) {
     this.source = source;
   }
 
   /** Takes its BEGIN or END, while no later commit has either. */
-  void announce(Boundary boundary, long at) {
+  void announce(Boundary boundary, long at, long sentMillis) {
+    if (boundary.counts() == null && isAnnounced()) {
+      resumedMillis = sentMillis;
+    }
     source = boundary.commit();
     counts = boundary.counts();
     offset = counts == null && isAnnounced() ? offset : at;
   }
 
-  /** Puts a row in its lane, unless it has come before. */
-  void offer(RowEvent event, Lane lane, long at) {
+  /** Puts a row in its lane. Of two copies in different lanes, either may be the repeat. */
+  void offer(RowEvent event, Lane lane, long at, long sentMillis) {
+    Lane.Waiting row = lane.add(event, this, at, sentMillis);
+    copies.add(row);
     if (identities.add(event.identity())) {
-      rows.add(lane.add(event, this, at));
+      rows.add(row);
+    } else {
+      lane.repeated(at);
     }
+  }
+
+  /**
+   * Whether the connector started again within it. Up to release 3.6.0, Debezium then numbers and
+   * counts only the rows that it sends afterwards.
+   */
+  boolean isResumed() {
+    return resumedMillis != Bookmark.NONE;
+  }
+
+  /** Whether all rows of a table have come that were sent after its last BEGIN. */
+  boolean hasCounted(SqlTable table) {
+    return counted(table).mapToInt(row -> row.event().ordinal()).distinct().count() >= count(table);
+  }
+
+  private Stream<Lane.Waiting> counted(SqlTable table) {
+    return copies.stream()
+        .filter(row -> row.lane().table() == table && row.sentMillis() >= resumedMillis);
   }
 
   SourceCommit source() {
@@ -60,9 +90,7 @@ final class OpenCommit {
   /** The lanes that have a later one of its rows of a table than any that it lacks. */
   Set<Lane> lanesBeyondWhatIsMissing(SqlTable table) {
     NavigableMap<Integer, Lane> come = new TreeMap<>();
-    rows.stream()
-        .filter(row -> row.lane().table() == table)
-        .forEach(row -> come.put(row.event().ordinal(), row.lane()));
+    counted(table).forEach(row -> come.put(row.event().ordinal(), row.lane()));
     int missing = count(table);
     while (come.containsKey(missing)) {
       missing--;
@@ -70,7 +98,12 @@ final class OpenCommit {
     return Set.copyOf(come.tailMap(missing).values());
   }
 
-  /** In the order in which they came. */
+  /** Its rows with their repeats, in the order in which they came. */
+  List<Lane.Waiting> copies() {
+    return copies;
+  }
+
+  /** Each once, in the order in which they came. */
   List<Lane.Waiting> rows() {
     return rows;
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.FollowedLog;
+import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.sql.SqlTable;
 import java.time.Duration;
@@ -13,15 +14,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
@@ -39,32 +39,38 @@ final class TopicReader implements FollowedLog {
   private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private static final int REMEMBERED_COMMITS = 32_768;
-  private static final int WAITING_COMMITS = 50_000;
   private static final int WAITING_ROWS = 150_000;
 
   private final KafkaOptions options;
   private final Beginning run;
-  private final Brokers brokers;
+  private final Topics brokers;
+  private final LongSupplier nanos;
   private final MarkSearch search;
   private final StoreOrder order;
-  private final DebeziumJson json;
+  private final PartitionChecks checks;
+  private final LastRecords lastRecords = new LastRecords();
   private final Map<TopicPartition, Lane> lanes = new HashMap<>();
   private final Set<TopicPartition> assigned = new HashSet<>();
   private final Set<Unjudged> unjudged = EnumSet.noneOf(Unjudged.class);
   private @Nullable Assembler assembler;
+  private @Nullable RecordIntake intake;
+  private boolean knowsWhatWasRead;
   private long position;
-  private long lookAt = System.nanoTime();
+  private long lookAt;
 
   TopicReader(KafkaOptions options, Beginning run, String bookmark) {
+    this(options, connect(options), System::nanoTime, run, bookmark);
+  }
+
+  TopicReader(
+      KafkaOptions options, Topics brokers, LongSupplier nanos, Beginning run, String bookmark) {
     this.options = options;
     this.run = run;
-    try {
-      brokers = new Brokers(options);
-    } catch (KafkaException e) {
-      throw unavailable(e);
-    }
+    this.brokers = brokers;
+    this.nanos = nanos;
+    lookAt = nanos.getAsLong();
     search = new MarkSearch(options, brokers, run);
-    json = new DebeziumJson(options);
+    checks = new PartitionChecks(options, brokers);
     order = options.isOfAGroup() ? new AgreedOrder(bookmark) : new StoreOrder.AsSent();
     assembler =
         bookmark.isEmpty()
@@ -75,7 +81,9 @@ final class TopicReader implements FollowedLog {
   @Override
   public long next(Changes into) {
     try {
-      if (assembler == null) {
+      if (!lastRecords.areChecked()) {
+        lastRecords.check(brokers.consumer());
+      } else if (assembler == null) {
         search.step().ifPresent(found -> begin(found, into));
       } else {
         read(assembler, into);
@@ -97,6 +105,24 @@ final class TopicReader implements FollowedLog {
   }
 
   @Override
+  public String lastRead() {
+    return lastRecords.text();
+  }
+
+  @Override
+  public void expect(String lastRead) {
+    lastRecords.expect(lastRead);
+    knowsWhatWasRead = true;
+  }
+
+  @Override
+  public void recall(Rows accounts) {
+    if (assembler != null) {
+      assembler.recall(accounts);
+    }
+  }
+
+  @Override
   public long backlog() {
     return search.backlog();
   }
@@ -108,7 +134,7 @@ final class TopicReader implements FollowedLog {
         : assembler
             .awaited()
             .orElse(
-                !isOpening()
+                assembler.hasGivenAnAccount()
                     ? "the topics have no more records"
                     : "no more has come in %s. Any table.include.list must have %s, and a partitioned table needs publish.via.partition.root=true"
                         .formatted(
@@ -152,82 +178,51 @@ final class TopicReader implements FollowedLog {
   }
 
   private void read(Assembler commits, Changes into) {
-    if (assigned.isEmpty() || System.nanoTime() - lookAt >= 0) {
+    if (assigned.isEmpty() || nanos.getAsLong() - lookAt >= 0) {
       assign(commits);
-      lookAt = System.nanoTime() + LOOK_NANOS;
-      commits.giveAll(
-          (commit, at, rows) -> order.add(commit, at, rows, into),
-          table -> brokers.mayCompact(options.topic(table)));
+      lookAt = nanos.getAsLong() + LOOK_NANOS;
+      commits.giveAll((commit, at, rows) -> order.add(commit, at, rows, into), checks);
     }
-    KafkaConsumer<byte[], byte[]> consumer = brokers.consumer();
+    Consumer<byte[], byte[]> consumer = brokers.consumer();
     Map<Boolean, List<TopicPartition>> full =
         assigned.stream()
             .collect(Collectors.partitioningBy(partition -> isFull(partition, commits)));
     consumer.pause(full.get(true));
     consumer.resume(full.get(false));
     ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
+    if (intake == null) {
+      intake = new RecordIntake(options, commits, this::note);
+    }
     for (TopicPartition partition : records.partitions()) {
       Lane lane = lanes.get(partition);
-      records.records(partition).forEach(record -> take(record, lane, commits));
+      List<ConsumerRecord<byte[], byte[]>> batch = records.records(partition);
+      for (ConsumerRecord<byte[], byte[]> record : batch) {
+        if (lane == null) {
+          intake.takeBoundary(record);
+        } else {
+          lane.ledIn(record.leaderEpoch().orElse(0), record.offset());
+          intake.takeRow(record, lane);
+        }
+      }
+      lastRecords.read(batch.get(batch.size() - 1));
     }
     long before = commits.position();
     commits.giveWhole((commit, at, rows) -> order.add(commit, at, rows, into));
     position = Math.max(position, order.position());
     if (commits.position() > before) {
-      lookAt = System.nanoTime() + LOOK_NANOS;
+      lookAt = nanos.getAsLong() + LOOK_NANOS;
     }
   }
 
   private boolean isFull(TopicPartition partition, Assembler commits) {
     Lane lane = lanes.get(partition);
-    return lane == null
-        ? commits.waitingCommits() > WAITING_COMMITS
-        : lane.size() > WAITING_ROWS / lanes.size();
-  }
-
-  /** A record with no value is the tombstone that follows a deletion. */
-  private void take(ConsumerRecord<byte[], byte[]> record, @Nullable Lane lane, Assembler commits) {
-    if (lane == null) {
-      parse(record, json::boundary).ifPresent(boundary -> commits.take(boundary, record.offset()));
-      return;
-    }
-    lane.reached(record.offset());
-    RowEvent row = parse(record, value -> json.row(lane.table(), value)).orElse(null);
-    if (row != null && !row.isOfSnapshot()) {
-      commits.take(row, lane, record.offset());
-    } else if (row != null && lane.place().inRun()) {
-      note(Unjudged.SNAPSHOT, name(record) + " is of a snapshot");
-    }
-  }
-
-  private <T> Optional<T> parse(ConsumerRecord<byte[], byte[]> record, Function<byte[], T> parser) {
-    try {
-      return Optional.ofNullable(record.value()).map(parser);
-    } catch (IllegalArgumentException unfit) {
-      Lane lane = lanes.get(new TopicPartition(record.topic(), record.partition()));
-      if (isOpening() && record.timestamp() > search.sentMillis()) {
-        throw new IllegalArgumentException(name(record) + " " + unfit.getMessage(), unfit);
-      }
-      if (lane == null ? position > 0 : lane.place().inRun()) {
-        note(Unjudged.UNREADABLE, name(record) + " " + unfit.getMessage());
-      }
-      return Optional.empty();
-    }
-  }
-
-  /** Until an account has come, a record that cannot be read shows how the pipeline is set up. */
-  private boolean isOpening() {
-    return assembler == null || !assembler.hasGivenAnAccount();
+    return lane == null ? commits.isFull() : lane.size() > WAITING_ROWS / lanes.size();
   }
 
   private void note(Unjudged kind, String first) {
     if (unjudged.add(kind)) {
       LOG.warn("{}", first);
     }
-  }
-
-  private static String name(ConsumerRecord<?, ?> record) {
-    return "Offset " + record.offset() + " of " + record.topic() + "-" + record.partition();
   }
 
   /**
@@ -241,7 +236,7 @@ final class TopicReader implements FollowedLog {
     } else if (fresh.isEmpty()) {
       return;
     }
-    KafkaConsumer<byte[], byte[]> consumer = brokers.consumer();
+    Consumer<byte[], byte[]> consumer = brokers.consumer();
     Bookmark from = commits.bookmark();
     // The ends are asked for first, so that no record comes between the two answers unseen.
     Map<TopicPartition, Long> ends = consumer.endOffsets(fresh);
@@ -255,17 +250,21 @@ final class TopicReader implements FollowedLog {
       OffsetAndTimestamp first = firsts.get(partition);
       long offset = first == null ? ends.getOrDefault(partition, 0L) : first.offset();
       if (partition.equals(options.transactions())) {
+        checks.mayHaveBeenReadBelow(knowsWhatWasRead ? 0 : ends.getOrDefault(partition, 0L));
         consumer.seek(partition, from.recallFrom() == Bookmark.NONE ? offset : from.recallFrom());
         continue;
       }
       boolean trimmed = offset > 0 && offset <= starts.getOrDefault(partition, 0L);
       Lane.Place place =
           from.lanes()
-              .getOrDefault(partition.toString(), new Lane.Place(offset, false, false, trimmed));
+              .getOrDefault(
+                  partition.toString(), new Lane.Place(offset, offset, false, false, trimmed));
       Lane lane = new Lane(partition.toString(), table(partition), place);
       lanes.put(partition, lane);
       commits.add(lane);
-      consumer.seek(partition, place.offset());
+      checks.add(lane, partition);
+      long kept = Math.max(place.recallFrom(), starts.getOrDefault(partition, 0L));
+      consumer.seek(partition, Math.min(kept, place.offset()));
     }
   }
 
@@ -274,6 +273,14 @@ final class TopicReader implements FollowedLog {
         .filter(table -> options.topic(table).equals(partition.topic()))
         .findAny()
         .orElseThrow();
+  }
+
+  private static Topics connect(KafkaOptions options) {
+    try {
+      return new Brokers(options);
+    } catch (KafkaException e) {
+      throw unavailable(e);
+    }
   }
 
   private static StoreException unavailable(KafkaException cause) {

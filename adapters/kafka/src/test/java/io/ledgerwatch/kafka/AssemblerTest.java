@@ -157,7 +157,7 @@ class AssemblerTest {
     IntStream.range(0, SEEDS).forEach(seed -> test.accept(new Lab(seed, accounts)));
   }
 
-  private static final class Lab {
+  private static final class Lab implements MissingRows.Partitions {
     final int seed;
     final Random random;
     final FakeConnector connector;
@@ -186,6 +186,21 @@ class AssemblerTest {
       }
     }
 
+    @Override
+    public boolean mayBeCompacted(Lane lane) {
+      return compacted;
+    }
+
+    @Override
+    public boolean isReadAsFarAs(Lane lane, OpenCommit commit) {
+      return offsets.get(lane.name()) == connector.topics.get(lane.name()).size();
+    }
+
+    @Override
+    public boolean mayHaveBeenRead(OpenCommit commit) {
+      return false;
+    }
+
     void expect() {
       expected.removeIf(Map::isEmpty);
       Map<Long, Map<Long, String>> given = read(false);
@@ -205,8 +220,7 @@ class AssemblerTest {
         String partition = partitions.get(random.nextInt(partitions.size()));
         deliver(partition, random.nextInt(partition.equals(slow) ? 3 : 12));
         assembler.giveAll(
-            (commit, at, rows) -> new StoreOrder.AsSent().add(commit, at, rows, changes),
-            table -> compacted);
+            (commit, at, rows) -> new StoreOrder.AsSent().add(commit, at, rows, changes), this);
         lostMarkers = Math.max(lostMarkers, assembler.lostMarkers());
         if (random.nextInt(80) == 0 && restartsLeft-- > 0) {
           open(Bookmark.parse(assembler.bookmark().text()));
@@ -233,7 +247,7 @@ class AssemblerTest {
         for (int i = 0; i < FakeConnector.PARTITIONS; i++) {
           String name = table.label() + "-" + i;
           Lane.Place place =
-              from.lanes().getOrDefault(name, new Lane.Place(0, false, false, trimmed));
+              from.lanes().getOrDefault(name, new Lane.Place(0, 0, false, false, trimmed));
           lanes.put(name, new Lane(name, table, place));
           offsets.put(name, (int) place.offset());
           assembler.add(lanes.get(name));
@@ -247,10 +261,10 @@ class AssemblerTest {
       Lane lane = lanes.get(partition);
       for (int at = offsets.put(partition, end); at < end; at++) {
         if (lane == null) {
-          assembler.take(json.boundary(all.get(at).getBytes(UTF_8)), at);
+          assembler.take(json.boundary(all.get(at).getBytes(UTF_8)), at, 0);
         } else if (all.get(at) != null) {
           lane.reached(at);
-          assembler.take(json.row(lane.table(), all.get(at).getBytes(UTF_8)), lane, at);
+          assembler.take(json.row(lane.table(), all.get(at).getBytes(UTF_8)), lane, at, 0);
         }
       }
     }

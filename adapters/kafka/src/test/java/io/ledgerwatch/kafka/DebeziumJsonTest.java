@@ -20,7 +20,8 @@ class DebeziumJsonTest {
   @Test
   void aRecordReadsTheSameWithAnySchemaOrNone() {
     RowEvent bare = row(ROW.formatted(95));
-    assertThat(bare).isEqualTo(new RowEvent(SourceCommit.ofPostgres(9, 3, 5), 3, 1, 7, null, "95"));
+    assertThat(bare)
+        .isEqualTo(new RowEvent(SourceCommit.ofPostgres(9, 3, 5), 3, 1, 7, null, "95", false));
     for (String name : List.of("a", "a", "payload", "a")) {
       assertThat(row("{'schema':{'%s':{}},'payload':%s}".formatted(name, ROW.formatted(95))))
           .isEqualTo(bare);
