@@ -52,6 +52,11 @@ public interface FollowedLog extends AutoCloseable {
     return "new rows come, but updates do not";
   }
 
+  /** The same for a log that leaves the receipts out. */
+  default String lacksReceipts() {
+    return "accounts come, but receipts do not";
+  }
+
   /**
    * How many writes to markers the log is known to have lost. The audit cannot tell, because a
    * follower that merges commits leaves heartbeats out too.

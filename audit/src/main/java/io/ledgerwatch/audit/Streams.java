@@ -18,6 +18,9 @@ public final class Streams {
   public static final int MIN_SLOTS = 64;
   public static final int MAX_SLOTS = 1 << 16;
 
+  /** A slot of no stream, as none has epoch 0. A fence there tries a pipeline before the load. */
+  public static final long TRIAL_SLOT = slotKey(id(0, 0), MIN_SLOTS - 1, MIN_SLOTS);
+
   private Streams() {}
 
   public static long id(int worker, int epoch) {

@@ -220,7 +220,6 @@ final class Assembler {
     }
     for (Draft next = next(); next != null; next = next()) {
       Draft commit = next;
-      requireReceipts(commit.commit());
       commit.gather(row -> reach(row, commit));
       if (!commit.isWhole() && !over.test(commit)) {
         return;
@@ -263,17 +262,6 @@ final class Assembler {
       lanes.stream()
           .filter(lane -> lane.table() == SqlTable.MARKER && !lane.equals(row.lane()))
           .forEach(Lane::idle);
-    }
-  }
-
-  /** A connector that is not told of a table leaves it out of its counts too. */
-  private void requireReceipts(OpenCommit commit) {
-    if (commit.count(SqlTable.ACCOUNT) > 1
-        && commit.count(SqlTable.RECEIPT) == 0
-        && lanes.stream().noneMatch(lane -> lane.table() == SqlTable.RECEIPT)
-        && commit.rows().stream().map(Lane.Waiting::event).anyMatch(RowEvent::replacesAValue)) {
-      throw new IllegalArgumentException(
-          "transfers come without their receipts; add the table receipt to table.include.list");
     }
   }
 

@@ -148,6 +148,12 @@ final class TopicReader implements FollowedLog {
   }
 
   @Override
+  public String lacksReceipts() {
+    return "%s; add %s to the connector's table.include.list, and to any publication"
+        .formatted(FollowedLog.super.lacksReceipts(), options.collection(SqlTable.RECEIPT));
+  }
+
+  @Override
   public long lostMarkers() {
     return assembler == null ? 0 : assembler.lostMarkers();
   }

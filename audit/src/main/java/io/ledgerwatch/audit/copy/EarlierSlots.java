@@ -35,7 +35,9 @@ public final class EarlierSlots {
                     snapshot,
                     page -> {
                       for (int i = 0; i < page.size(); i++) {
-                        epochs.set(Streams.epoch(Streams.ofSlotKey(page.keys().get(i))));
+                        if (page.keys().get(i) != Streams.TRIAL_SLOT) {
+                          epochs.set(Streams.epoch(Streams.ofSlotKey(page.keys().get(i))));
+                        }
                       }
                     }))
         .thenApply(done -> epochs);

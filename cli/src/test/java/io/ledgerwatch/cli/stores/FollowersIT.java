@@ -108,9 +108,11 @@ class FollowersIT {
             "LEDGERWATCH_STORE_PASSWORD",
             "only-for-the-store");
     startOn("kafka", "kafka-dropped");
-    environment = Map.of("CONNECTOR", "skipped.operations=u");
+    environment =
+        Map.of("CONNECTOR", "skipped.operations=u\ntable.exclude.list=ledgerwatch.receipt");
     startOn("kafka", "kafka-new-slot");
-    assertThat(runs.get("kafka-new-slot").expect(2)).contains("skipped.operations");
+    assertThat(runs.get("kafka-new-slot").expect(2))
+        .contains("skipped.operations", "add ledgerwatch.receipt to");
     assertThat(runs.get("kafka-dropped").expect(2))
         .contains("set provide.transaction.metadata=true");
 
