@@ -54,7 +54,7 @@ final class Assembler {
   private final List<Lane.Waiting> strays = new ArrayList<>();
 
   /** Of the first announced commit. */
-  private @Nullable Draft draft;
+  private @Nullable NextCommit draft;
 
   private long givenOffset;
   private boolean inRun;
@@ -161,7 +161,7 @@ final class Assembler {
 
   /** What holds the next commit up, if any record of one has come. */
   Optional<String> awaited() {
-    Draft next = next();
+    NextCommit next = next();
     if (next == null) {
       return open.isEmpty()
           ? Optional.empty()
@@ -205,21 +205,21 @@ final class Assembler {
     return open.computeIfAbsent(source.id(), id -> new OpenCommit(source));
   }
 
-  private @Nullable Draft next() {
+  private @Nullable NextCommit next() {
     if (draft == null && !announced.isEmpty()) {
-      draft = new Draft(announced.getFirst());
+      draft = new NextCommit(announced.getFirst());
     }
     return draft;
   }
 
-  private void give(Output output, Predicate<Draft> over) {
+  private void give(Output output, Predicate<NextCommit> over) {
     // Rows of no announced commit would stay in a quiet lane for good, and could fill a busy one.
     OpenCommit first = announced.peek();
     if (first != null) {
       lanes.forEach(lane -> clear(lane, row -> isSurelyBefore(row, first.source())));
     }
-    for (Draft next = next(); next != null; next = next()) {
-      Draft commit = next;
+    for (NextCommit next = next(); next != null; next = next()) {
+      NextCommit commit = next;
       commit.gather(row -> reach(row, commit));
       if (!commit.isWhole() && !over.test(commit)) {
         return;
@@ -228,7 +228,7 @@ final class Assembler {
     }
   }
 
-  private void give(Draft next, Output output) {
+  private void give(NextCommit next, Output output) {
     OpenCommit commit = next.commit();
     List<RowEvent> rows = next.rows().stream().map(Lane.Waiting::event).toList();
     if (!hasGivenAnAccount()) {
@@ -280,7 +280,7 @@ final class Assembler {
   }
 
   /** Takes a row from its lane, with those before it, unless it is behind a later commit's. */
-  private void reach(Lane.Waiting row, Draft next) {
+  private void reach(Lane.Waiting row, NextCommit next) {
     Lane lane = row.lane();
     while (true) {
       clear(
@@ -303,7 +303,7 @@ final class Assembler {
    * In a topic that has grown, a row that is first sent in a replay may be behind later commits. It
    * is overtaken only if one of those wrote the same row there.
    */
-  private void reachBehindLaterCommits(Lane lane, Draft next) {
+  private void reachBehindLaterCommits(Lane lane, NextCommit next) {
     lane.takeAll(row -> !row.event().namesNoCommit() && isSpare(row) && !differs(row.event()));
     Set<Long> overtaken = new HashSet<>();
     lane.takeAll(
@@ -316,7 +316,7 @@ final class Assembler {
         .forEach(next::add);
   }
 
-  private boolean isOver(Draft next, MissingRows.Partitions partitions) {
+  private boolean isOver(NextCommit next, MissingRows.Partitions partitions) {
     lanes.stream()
         .filter(lane -> moved.in(lane.table()))
         .forEach(lane -> reachBehindLaterCommits(lane, next));
@@ -403,7 +403,7 @@ final class Assembler {
         && own.millis() + byMillis <= next.millis();
   }
 
-  private void writeStraysBefore(Draft next, Changes into) {
+  private void writeStraysBefore(NextCommit next, Changes into) {
     Map<Long, RowEvent> last = new LinkedHashMap<>();
     List<Lane.Waiting> later = new ArrayList<>();
     for (Lane.Waiting row : strays) {

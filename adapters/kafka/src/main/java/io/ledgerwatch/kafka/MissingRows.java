@@ -42,7 +42,7 @@ final class MissingRows {
    *
    * @throws IllegalArgumentException if the brokers may have removed the others
    */
-  boolean isOver(Draft draft, Partitions partitions) {
+  boolean isOver(NextCommit draft, Partitions partitions) {
     OpenCommit commit = draft.commit();
     if (draft.isHeldUp() || (commit.isResumed() && !hasEarlierRows(commit, partitions))) {
       return false;
@@ -61,7 +61,7 @@ final class MissingRows {
   }
 
   /** The lanes in which more of a commit may come. */
-  List<String> late(Draft draft) {
+  List<String> late(NextCommit draft) {
     return lanes.stream()
         .filter(
             lane ->
@@ -78,14 +78,14 @@ final class MissingRows {
   }
 
   /** A marker is a commit by itself, so its count cannot be of a part. */
-  private static boolean mayLack(Draft draft, SqlTable table) {
+  private static boolean mayLack(NextCommit draft, SqlTable table) {
     OpenCommit commit = draft.commit();
     return !commit.hasEnd()
         || draft.lacks(table)
         || (commit.isResumed() && table != SqlTable.MARKER && !commit.hasCounted(table));
   }
 
-  private boolean isLost(Draft draft, SqlTable table) {
+  private boolean isLost(NextCommit draft, SqlTable table) {
     OpenCommit commit = draft.commit();
     List<Lane> own = lanes.stream().filter(lane -> lane.table() == table).toList();
     if (moved.in(table) && mayComeInAReplay(commit, own)) {
@@ -114,14 +114,14 @@ final class MissingRows {
   }
 
   /** A marker is a commit by itself. Other rows can come only in the partitions that are in use. */
-  private boolean isOverWithoutEnd(Draft draft) {
+  private boolean isOverWithoutEnd(NextCommit draft) {
     return announced.size() > 1
         && (draft.has(SqlTable.MARKER)
             || lanes.stream()
                 .allMatch(lane -> !mayHold(lane, draft) || lane.hasPassed(draft.commit())));
   }
 
-  private static boolean mayHold(Lane lane, Draft draft) {
+  private static boolean mayHold(Lane lane, NextCommit draft) {
     return lane.isBusy() || (lane.table() == SqlTable.RECEIPT && !draft.has(SqlTable.RECEIPT));
   }
 

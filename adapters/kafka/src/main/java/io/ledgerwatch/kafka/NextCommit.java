@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /** The rows of the next commit that have left their lanes. */
-final class Draft {
+final class NextCommit {
   private final OpenCommit commit;
   private final List<Lane.Waiting> rows = new ArrayList<>();
   private final List<Lane.Waiting> repeats = new ArrayList<>();
@@ -22,7 +22,7 @@ final class Draft {
   private final Map<SqlTable, Integer> counts = new EnumMap<>(SqlTable.class);
   private int looked;
 
-  Draft(OpenCommit commit) {
+  NextCommit(OpenCommit commit) {
     this.commit = commit;
   }
 
