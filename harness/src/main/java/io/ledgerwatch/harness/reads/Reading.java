@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Part;
+import io.ledgerwatch.harness.facts.RunClock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -57,7 +58,11 @@ public record Reading(List<AreaReading> areas, long judged, long owedMillis)
     if (areas.isEmpty()) {
       return List.of(new Reason(ReasonCode.TOO_LITTLE_READING, "No copy's reads were checked."));
     }
-    return shortfall().stream().toList();
+    // A load that was ended ahead of its plan owes its share of the time that it had.
+    RunClock clock = facts.clock();
+    long most =
+        clock.loadStartedAt() == null ? owedMillis : clock.loadMillis() / OWED_PART_OF_THE_LOAD;
+    return new Reading(areas, judged, Math.min(owedMillis, most)).shortfall().stream().toList();
   }
 
   /** Why the reading under load is not enough yet. */
