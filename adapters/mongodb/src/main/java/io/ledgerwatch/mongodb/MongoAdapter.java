@@ -173,6 +173,7 @@ public final class MongoAdapter implements StoreAdapter {
   @Override
   public void remove(StoreSettings settings) {
     onPrefix(settings, Prefix::remove);
+    onPrefix(settings, MongoPrefix::removeUnused);
   }
 
   @Override
@@ -192,9 +193,9 @@ public final class MongoAdapter implements StoreAdapter {
         .map(members -> MongoLookup.of(settings.at(members), version, key));
   }
 
-  private static void onPrefix(StoreSettings settings, Consumer<Prefix> step) {
+  private static void onPrefix(StoreSettings settings, Consumer<MongoPrefix> step) {
     try (Client primary = Client.toPrimary(settings, Client.SLOW)) {
-      Prefix prefix = new MongoPrefix(primary, settings);
+      MongoPrefix prefix = new MongoPrefix(primary, settings);
       Retry.within(PATIENCE, FAILURE, () -> step.accept(prefix));
     }
   }

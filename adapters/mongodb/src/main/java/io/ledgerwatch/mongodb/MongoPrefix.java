@@ -15,11 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The run's collection. */
 final class MongoPrefix extends Prefix {
+  /**
+   * A validator that is never applied. It is the only text that a collection has from the moment it
+   * is made, so it shows whose an empty one is.
+   */
+  private static final BsonDocument LABEL =
+      BsonDocument.parse("{$jsonSchema: {description: 'made by Ledgerwatch'}}");
+
   private final Client primary;
   private final StoreSettings settings;
-
-  /** Whether this claim, which may be tried again, has begun to make the collection. */
-  private boolean sharding;
 
   MongoPrefix(Client primary, StoreSettings settings) {
     super(
@@ -50,29 +54,50 @@ final class MongoPrefix extends Prefix {
     return false;
   }
 
-  /**
-   * The first row makes the collection, so that none is ever left without the owner's mark. But
-   * only an empty one is spread over the shards at once.
-   */
+  /** Only an empty collection is spread over the shards at once, so this comes before any row. */
   @Override
   protected void create() {
-    BsonDocument list =
-        BsonDocument.parse("{listCollections: 1, nameOnly: true, authorizedCollections: true}")
-            .append(
-                "filter",
-                new BsonDocument("name", new BsonString(primary.rows().getCollectionName())));
-    if (!sharding && !Client.batch(primary.run(list).getDocument("cursor")).isEmpty()) {
+    Optional<BsonDocument> existing = collectionOptions();
+    if (existing.isEmpty()) {
+      write(
+          primary
+              .command("create")
+              .append("validator", LABEL)
+              .append("validationLevel", new BsonString("off")));
+    } else if (!isLabelled(existing.get())) {
       throw new IllegalArgumentException(
           "someone else made the MongoDB collection \""
               + primary.rows()
               + "\"; choose another store.prefix");
     }
-    sharding = settings.layout().sharded();
-    if (sharding) {
+    if (settings.layout().sharded()) {
       BsonString rows = new BsonString(primary.rows().getFullName());
       primary.run(
           Client.ADMIN, new BsonDocument("shardCollection", rows).append("key", ChunkMap.KEY));
     }
+  }
+
+  /** Drops the empty collection of a claim that was cut short before its first row. */
+  void removeUnused() {
+    if (collectionOptions().filter(MongoPrefix::isLabelled).isPresent()
+        && page("", null, 1).isEmpty()
+        && foreignRow().isEmpty()) {
+      deleteAll();
+    }
+  }
+
+  /** Nothing if there is no such collection. */
+  private Optional<BsonDocument> collectionOptions() {
+    BsonDocument named =
+        new BsonDocument("name", new BsonString(primary.rows().getCollectionName()));
+    BsonDocument list = BsonDocument.parse("{listCollections: 1}").append("filter", named);
+    return Client.batch(primary.run(list).getDocument("cursor")).stream()
+        .map(collection -> collection.getDocument("options"))
+        .findFirst();
+  }
+
+  private static boolean isLabelled(BsonDocument options) {
+    return LABEL.equals(options.get("validator"));
   }
 
   @Override
