@@ -1,6 +1,8 @@
 package io.ledgerwatch.api;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The servers behind a sharded store's routers, each as {@code host:port}. Whoever asks the same
@@ -21,6 +23,22 @@ public record ShardLayout(List<Shard> shards, List<String> config) {
 
   public List<String> names() {
     return shards.stream().map(Shard::name).toList();
+  }
+
+  /**
+   * How the shards have changed, given the members that each has now. A shard is known by its
+   * members, as another may take its name. It stays the same while it keeps one of them.
+   */
+  public Optional<String> changeTo(List<List<String>> now) {
+    List<String> members = now.stream().flatMap(List::stream).toList();
+    for (Shard shard : shards) {
+      if (Collections.disjoint(shard.members, members)) {
+        return Optional.of("the shard " + shard.name + " was removed or replaced during the run");
+      }
+    }
+    return now.size() == shards.size()
+        ? Optional.empty()
+        : Optional.of("a shard was added during the run");
   }
 
   /** A copy is one member of each shard, and every member is in a copy. */

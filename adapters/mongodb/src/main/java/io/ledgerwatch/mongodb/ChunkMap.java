@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -17,9 +18,11 @@ import org.bson.BsonValue;
 /**
  * The chunks of the run's collection, as the config servers had them at one cluster time.
  *
+ * @param from the lowest version for which it knows every owner. MongoDB forgets a chunk's earlier
+ *     owners when it merges the chunk, and the oldest ones when it moves it
  * @param chunks by the lowest hash of each
  */
-record ChunkMap(long at, NavigableMap<Long, Chunk> chunks) {
+record ChunkMap(long from, long at, NavigableMap<Long, Chunk> chunks) {
   static final BsonDocument KEY = BsonDocument.parse("{_id: 'hashed'}");
 
   /** The hashes from {@code min} to below {@code max}, and their shard from each version on. */
@@ -38,7 +41,7 @@ record ChunkMap(long at, NavigableMap<Long, Chunk> chunks) {
     }
 
     String owner(long version) {
-      return Objects.requireNonNullElse(owners.floorEntry(version), owners.firstEntry()).getValue();
+      return Objects.requireNonNull(owners.floorEntry(version)).getValue();
     }
 
     private static long hashOr(BsonDocument bound, long end) {
@@ -51,18 +54,36 @@ record ChunkMap(long at, NavigableMap<Long, Chunk> chunks) {
     BsonDocument ours = Documents.named(router.rows().getFullName());
     Client.Batches collection = router.findIn("config", "collections", ours, readConcern);
     long at = collection.at().orElseThrow();
-    NavigableMap<Long, Chunk> chunks = new TreeMap<>();
-    for (BsonDocument found : collection.documents()) {
-      if (!KEY.equals(found.get("key"))) {
-        throw new StoreException(
-            StoreException.Kind.UNAVAILABLE, router.rows() + " was given another shard key");
-      }
-      BsonDocument filter = new BsonDocument("uuid", found.get("uuid"));
-      router.findIn("config", "chunks", filter, Client.snapshotAt(at)).documents().stream()
-          .map(Chunk::of)
-          .forEach(chunk -> chunks.put(chunk.min, chunk));
+    if (collection.documents().isEmpty()) {
+      return of(at, at, List.of());
     }
-    return new ChunkMap(at, chunks);
+    BsonDocument found = collection.documents().get(0);
+    if (!KEY.equals(found.get("key"))) {
+      throw new StoreException(
+          StoreException.Kind.UNAVAILABLE, router.rows() + " was given another shard key");
+    }
+    BsonDocument filter = new BsonDocument("uuid", found.get("uuid"));
+    return of(
+        found.getTimestamp("timestamp").getValue(),
+        at,
+        router.findIn("config", "chunks", filter, Client.snapshotAt(at)).documents());
+  }
+
+  /** From the documents of {@code config.chunks}, for a collection that was sharded at a time. */
+  static ChunkMap of(long shardedAt, long at, List<BsonDocument> stored) {
+    NavigableMap<Long, Chunk> chunks = new TreeMap<>();
+    stored.stream().map(Chunk::of).forEach(chunk -> chunks.put(chunk.min, chunk));
+    long from =
+        chunks.values().stream().map(chunk -> chunk.owners.firstKey()).reduce(shardedAt, Math::max);
+    return new ChunkMap(from, at, chunks);
+  }
+
+  boolean sharded() {
+    return !chunks.isEmpty();
+  }
+
+  boolean covers(long version) {
+    return from <= version && version <= at;
   }
 
   String owner(String name, long version) {

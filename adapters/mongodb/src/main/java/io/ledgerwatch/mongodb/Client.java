@@ -350,7 +350,8 @@ final class Client implements AutoCloseable {
         readConcern);
   }
 
-  private Batches read(String database, BsonDocument command, BsonDocument readConcern) {
+  /** Runs a query, and follows its cursor to the end. */
+  Batches read(String database, BsonDocument command, BsonDocument readConcern) {
     command.append("readConcern", readConcern).append("maxTimeMS", new BsonInt64(limit.toMillis()));
     try (ClientSession session = session()) {
       BsonDocument reply = run(session, database, command);

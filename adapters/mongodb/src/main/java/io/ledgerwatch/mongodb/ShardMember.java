@@ -19,6 +19,7 @@ final class ShardMember extends MongoMember implements ShardReplica {
   private static final long KEPT_NANOS = Duration.ofMillis(500).toNanos();
 
   private final Client client;
+  private final List<String> shards;
   private final ShardOplog oplog;
   private Seen newest = Seen.NOTHING;
   private volatile Seen kept = Seen.NOTHING;
@@ -31,9 +32,11 @@ final class ShardMember extends MongoMember implements ShardReplica {
     }
   }
 
-  ShardMember(Client client) {
+  /** {@code shards} are the names of all that the run reads. */
+  ShardMember(Client client, List<String> shards) {
     super(client);
     this.client = client;
+    this.shards = shards;
     oplog = new ShardOplog(client);
   }
 
@@ -80,7 +83,7 @@ final class ShardMember extends MongoMember implements ShardReplica {
 
   @Override
   public Feed feed(long after, Feed.Purpose purpose) {
-    return new ShardFeed(this, oplog, after);
+    return new ShardFeed(this, oplog, shards, after);
   }
 
   @Override
@@ -97,7 +100,7 @@ final class ShardMember extends MongoMember implements ShardReplica {
 
   @Override
   public Changes applied(long after, long through) {
-    try (ShardFeed feed = new ShardFeed(this, oplog, after)) {
+    try (ShardFeed feed = new ShardFeed(this, oplog, shards, after)) {
       return feed.decided(through);
     }
   }

@@ -15,10 +15,30 @@ import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.bson.BsonTimestamp;
 
-/** The oplog of a shard's member. Each question is one command, and leaves no cursor open. */
+/** The oplog of a shard's member. No question leaves a cursor open. */
 record ShardOplog(Client member) {
   private static final int BATCH = 4096;
+  private static final String FORWARDS = "{find: 'oplog.rs'}";
+  private static final String BACKWARDS = "{find: 'oplog.rs', sort: {$natural: -1}}";
   private static final String DECISIONS = "[{'o.commitTransaction': 1}, {'o.abortTransaction': 1}]";
+
+  /** Where a shard records a chunk's move to another shard, before it sends any row. */
+  private static final BsonString MOVES = new BsonString("config.migrationCoordinators");
+
+  /**
+   * Leaves on the server what a transaction writes to other collections, which may be gigabytes.
+   */
+  private static final BsonDocument OURS_ONLY =
+      BsonDocument.parse(
+          """
+      {ts: 1, op: 1, ns: 1, o2: 1, fromMigrate: 1, lsid: 1, txnNumber: 1, prevOpTime: 1,
+       o: {$cond: [
+         {$and: [{$eq: ['$op', 'c']}, {$isArray: '$o.applyOps'}]},
+         {$mergeObjects: ['$o', {applyOps: {$filter: {
+           input: '$o.applyOps',
+           cond: {$or: [{$eq: ['$$this.ns', '$$rows']}, {$eq: ['$$this.op', 'c']}]}}}}]},
+         '$o']}}
+      """);
 
   static long time(BsonDocument entry) {
     return entry.getTimestamp("ts").getValue();
@@ -27,6 +47,15 @@ record ShardOplog(Client member) {
   /** The time of the entry before this one in its transaction. */
   static long previous(BsonDocument entry) {
     return time(entry.getDocument("prevOpTime"));
+  }
+
+  /** The shard that a chunk of the run begins to move to, if an entry says so. */
+  Optional<String> recipient(BsonDocument entry) {
+    return MOVES.equals(entry.get("ns"))
+            && rows().equals(entry.getDocument("o").get("nss"))
+            && entry.getDocument("o").get("recipientShardId") instanceof BsonString shard
+        ? Optional.of(shard.getValue())
+        : Optional.empty();
   }
 
   /** The time of the last entry at or below a version. */
@@ -43,17 +72,23 @@ record ShardOplog(Client member) {
     if (through <= last) {
       return List.of();
     }
-    BsonString rows = new BsonString(member.rows().getFullName());
+    BsonString rows = rows();
     BsonArray wanted = BsonArray.parse(DECISIONS);
     List.of("o.applyOps.ns", "ns", "o.renameCollection", "o.to")
         .forEach(field -> wanted.add(new BsonDocument(field, rows)));
     wanted.add(new BsonDocument("o.drop", new BsonString(member.rows().getCollectionName())));
     wanted.add(BsonDocument.parse("{op: 'c', 'o.count': {$exists: true}}"));
+    wanted.add(new BsonDocument("ns", MOVES).append("o.nss", rows));
     wanted.add(times("$eq", last));
     wanted.add(times("$eq", through));
     BsonDocument filter = times("$gte", last).append("$or", wanted);
     filter.getDocument("ts").append("$lte", new BsonTimestamp(through));
-    List<BsonDocument> found = first(BsonDocument.parse("{find: 'oplog.rs'}"), filter, BATCH);
+    List<BsonDocument> found = first(FORWARDS, filter, BATCH);
+    if (found.size() == 1) {
+      // A reply ends at 16 MB, so the next entry may not have fitted beside the first.
+      found =
+          member.read("local", find(FORWARDS, filter, 2), Client.readConcern("local")).documents();
+    }
     if (found.isEmpty() || time(found.get(0)) != last) {
       throw new StoreException(
           StoreException.Kind.UNAVAILABLE, member + " went back to version " + lastEntry(last));
@@ -87,7 +122,7 @@ record ShardOplog(Client member) {
   /** What an entry does to the run's rows. A chunk that comes or goes changes none. */
   List<Images.Write> writes(BsonDocument entry, Member snapshots) {
     BsonDocument body = entry.getDocument("o", new BsonDocument());
-    BsonString rows = new BsonString(member.rows().getFullName());
+    BsonString rows = rows();
     if (entry.getString("op").getValue().equals("c")) {
       if (body.containsKey("partialTxn")) {
         return List.of();
@@ -148,17 +183,29 @@ record ShardOplog(Client member) {
 
   /** Unlike a scan forwards, this also sees an entry that has only just been written. */
   private BsonDocument last(long version) {
-    BsonDocument backwards = BsonDocument.parse("{find: 'oplog.rs', sort: {$natural: -1}}");
-    return first(backwards, times("$lte", version), 1).stream().findFirst().orElseThrow(this::gone);
+    return first(BACKWARDS, times("$lte", version), 1).stream().findFirst().orElseThrow(this::gone);
   }
 
-  private List<BsonDocument> first(BsonDocument find, BsonDocument filter, int limit) {
-    find.append("filter", filter)
-        .append("limit", new BsonInt32(limit))
-        .append("batchSize", new BsonInt32(limit))
-        .append("singleBatch", BsonBoolean.TRUE)
-        .append("readConcern", Client.readConcern("local"));
+  /** As many as fit into one reply. */
+  private List<BsonDocument> first(String scan, BsonDocument filter, int limit) {
+    BsonDocument find =
+        find(scan, filter, limit)
+            .append("batchSize", new BsonInt32(limit))
+            .append("singleBatch", BsonBoolean.TRUE)
+            .append("readConcern", Client.readConcern("local"));
     return Client.batch(member.run("local", find).getDocument("cursor"));
+  }
+
+  private BsonDocument find(String scan, BsonDocument filter, int limit) {
+    return BsonDocument.parse(scan)
+        .append("filter", filter)
+        .append("projection", OURS_ONLY)
+        .append("let", new BsonDocument("rows", rows()))
+        .append("limit", new BsonInt32(limit));
+  }
+
+  private BsonString rows() {
+    return new BsonString(member.rows().getFullName());
   }
 
   private static BsonDocument times(String operator, long version) {

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -55,10 +56,13 @@ final class ShardedCluster implements Sharding {
         options.majority()
             ? List.of()
             : sets(settings).stream().map(shard -> Client.toPrimary(shard, Client.QUICK)).toList();
+    List<String> names = settings.layout().names();
     return new ShardedStore(
-        settings.layout().names(),
-        copies.stream().map(copy -> copy.stream().map(ShardMember::new).toList()).toList(),
-        new Chunks(routers, settings.layout()),
+        names,
+        copies.stream()
+            .map(copy -> copy.stream().map(one -> new ShardMember(one, names)).toList())
+            .toList(),
+        new Chunks(readConcern -> ChunkMap.read(routers, readConcern), names),
         new MongoWriter(routers, primaries, options, settings.style()),
         () -> tick(routers, settings.layout()),
         options.inFlight()) {
@@ -78,7 +82,7 @@ final class ShardedCluster implements Sharding {
             + " at the members of its shards, where this user needs an account on each shard (see docs/shards.md)",
         () -> {
           for (Client client : members) {
-            ShardMember member = new ShardMember(client);
+            ShardMember member = new ShardMember(client, layout.names());
             member.get(member.decidedAt(member.newest()), List.of());
           }
         });
@@ -99,9 +103,11 @@ final class ShardedCluster implements Sharding {
     long start = System.nanoTime();
     while (true) {
       try {
-        if (routers.run(Client.ADMIN, note).getDocument("raw").size() != layout.shards().size()) {
-          throw new StoreException(
-              StoreException.Kind.UNAVAILABLE, "a shard was added or removed during the run");
+        Set<String> answered = routers.run(Client.ADMIN, note).getDocument("raw").keySet();
+        Optional<String> change =
+            layout.changeTo(answered.stream().map(ShardedCluster::hosts).toList());
+        if (change.isPresent()) {
+          throw new StoreException(StoreException.Kind.UNAVAILABLE, change.get());
         }
         return;
       } catch (StoreException e) {
@@ -197,19 +203,20 @@ final class ShardedCluster implements Sharding {
             .map(
                 shard ->
                     new ShardLayout.Shard(
-                        shard.getString(Documents.ID).getValue(), hosts(shard.getString("host"))))
+                        shard.getString(Documents.ID).getValue(),
+                        hosts(shard.getString("host").getValue())))
             .sorted(Comparator.comparing(ShardLayout.Shard::name))
             .toList();
     if (shards.isEmpty()) {
       throw new IllegalArgumentException(endpoint + " is a router that has no shard");
     }
     BsonDocument map = ReplicaSet.ask(endpoint, "getShardMap").getDocument("map");
-    return new ShardLayout(shards, hosts(map.getString("config")));
+    return new ShardLayout(shards, hosts(map.getString("config").getValue()));
   }
 
   /** Those in {@code set/host:port,host:port}. */
-  private static List<String> hosts(BsonString address) {
-    String list = address.getValue().substring(address.getValue().indexOf('/') + 1);
+  private static List<String> hosts(String address) {
+    String list = address.substring(address.indexOf('/') + 1);
     return Stream.of(list.split(",")).sorted().toList();
   }
 }

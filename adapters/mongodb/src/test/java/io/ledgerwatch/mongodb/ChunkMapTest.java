@@ -2,8 +2,7 @@ package io.ledgerwatch.mongodb;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
@@ -20,16 +19,17 @@ class ChunkMapTest {
 
   @Test
   void aChunkChangesItsShardAtTheVersionOfTheMove() {
-    ChunkMap.Chunk chunk =
-        ChunkMap.Chunk.of(
-            BsonDocument.parse(
-                """
+    BsonDocument chunk =
+        BsonDocument.parse(
+            """
                 {min: {_id: 0}, max: {_id: MaxKey}, history: [
                   {validAfter: Timestamp(0, 20), shard: 'new'},
                   {validAfter: Timestamp(0, 10), shard: 'old'}]}
-                """));
-    ChunkMap map = new ChunkMap(30, new TreeMap<>(Map.of(chunk.min(), chunk)));
-    assertThat(LongStream.of(5, 19, 20).mapToObj(version -> map.owner(ROW, version)))
+                """);
+    ChunkMap map = ChunkMap.of(1, 30, List.of(chunk));
+    assertThat(LongStream.of(10, 19, 20).mapToObj(version -> map.owner(ROW, version)))
         .containsExactly("old", "old", "new");
+    assertThat(LongStream.of(5, 9, 10, 30, 31).filter(map::covers)).containsExactly(10L, 30L);
+    assertThat(ChunkMap.of(25, 30, List.of(chunk)).covers(24)).isFalse();
   }
 }

@@ -12,4 +12,7 @@ public interface Ownership {
 
   /** For sure, if need be by asking the store. */
   ToIntFunction<String> certain(long version);
+
+  /** Notes the latest moves, which the store may have forgotten by the time the audit asks. */
+  void keepUp();
 }

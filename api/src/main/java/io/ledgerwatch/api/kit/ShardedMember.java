@@ -36,7 +36,8 @@ record ShardedMember(List<? extends Member> shards, Ownership ownership) impleme
   /** Every shard is asked, since a row where none is expected is what tells of a move. */
   @Override
   public List<NamedRow> get(long version, List<String> names) {
-    return owned(version, shards.stream().map(shard -> shard.get(version, names)).toList());
+    List<List<NamedRow>> answers = shards.stream().map(shard -> shard.get(version, names)).toList();
+    return names.isEmpty() ? List.of() : owned(version, answers);
   }
 
   @Override
@@ -71,7 +72,7 @@ record ShardedMember(List<? extends Member> shards, Ownership ownership) impleme
 
   private List<NamedRow> owned(long version, List<List<NamedRow>> answers) {
     int found = answers.stream().mapToInt(List::size).sum();
-    List<NamedRow> rows = found == 0 ? List.of() : ownedBy(ownership.likely(version), answers);
+    List<NamedRow> rows = ownedBy(ownership.likely(version), answers);
     return rows.size() == found ? rows : ownedBy(ownership.certain(version), answers);
   }
 

@@ -11,11 +11,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /** A store whose shards share one clock, made of blocking parts. */
 public class ShardedStore extends BlockingStore implements ShardLogs {
   private static final int THREADS = 16;
+  private static final Duration KEEP_UP = Duration.ofSeconds(1);
 
   private final List<String> names;
   private final List<? extends List<? extends ShardReplica>> replicas;
@@ -23,6 +25,8 @@ public class ShardedStore extends BlockingStore implements ShardLogs {
   private final Runnable tick;
   private final Pool logs = new Pool("shard-log", THREADS, Duration.ofSeconds(2));
   private final Pool ticks = new Pool("tick", THREADS, Duration.ofSeconds(1));
+  private final Pool moves = new Pool("shard-moves", 1, Duration.ofSeconds(10));
+  private final AtomicLong keepUpAt = new AtomicLong(System.nanoTime());
 
   /**
    * Keeps at most {@code inFlight} transactions open at once.
@@ -63,6 +67,21 @@ public class ShardedStore extends BlockingStore implements ShardLogs {
         .thenCompose(before -> super.commit(batch))
         .thenCompose(answers -> ticks.run(tick::run).thenApply(after -> answers))
         .exceptionally(failure -> new Commits(batch.size()));
+  }
+
+  /**
+   * Whoever audits asks this all the time, however old the versions that it reads. So this is where
+   * moves are noted, in the background: no answer waits for the servers that record them.
+   */
+  @Override
+  public CompletableFuture<Long> newest(String copy) {
+    long due = keepUpAt.get();
+    long now = System.nanoTime();
+    if (now - due >= 0 && keepUpAt.compareAndSet(due, now + KEEP_UP.toNanos())) {
+      // If it fails, the read that needs those owners asks again, and reports why.
+      var unused = moves.run(ownership::keepUp);
+    }
+    return super.newest(copy);
   }
 
   /** A follower would only be fed from the logs that the audit reads anyway. */
@@ -118,6 +137,7 @@ public class ShardedStore extends BlockingStore implements ShardLogs {
   public void close() {
     logs.close();
     ticks.close();
+    moves.close();
     super.close();
   }
 }

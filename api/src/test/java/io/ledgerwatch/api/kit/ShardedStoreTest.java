@@ -9,10 +9,12 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -31,6 +33,7 @@ class ShardedStoreTest {
   private final List<String> calls = new CopyOnWriteArrayList<>();
   private final Shard first = new Shard(0, 1, List.of(3L, 8L, 9L));
   private final Shard second = new Shard(1, 3, List.of(3L, 5L));
+  private final CompletableFuture<Boolean> keptUp = new CompletableFuture<>();
   private int failingTick;
 
   private final Ownership moved =
@@ -43,6 +46,12 @@ class ShardedStoreTest {
         @Override
         public ToIntFunction<String> certain(long version) {
           return name -> version >= MOVED_AT && Keys.parse(name) % 3 == 0 ? 1 : 0;
+        }
+
+        @Override
+        public void keepUp() {
+          keptUp.complete(true);
+          throw new StoreException(StoreException.Kind.UNAVAILABLE, "no config server answers");
         }
       };
   private final ShardedStore store =
@@ -79,6 +88,12 @@ class ShardedStoreTest {
           .containsExactly(owner);
     }
     assertThat(store.owner(3, MOVED_AT).join()).isEqualTo("b");
+  }
+
+  @Test
+  void movesAreNotedWhileACopyIsWatchedAndNoAnswerDependsOnThat() {
+    assertThat(store.newest("primary").join()).isEqualTo(99);
+    assertThat(keptUp).succeedsWithin(Duration.ofMinutes(1));
   }
 
   @Test

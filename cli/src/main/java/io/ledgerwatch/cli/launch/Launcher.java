@@ -287,6 +287,13 @@ public final class Launcher {
           .identify()
           .ifPresent(why -> objections.add(new Reason(ReasonCode.WRONG_ENDPOINTS, why + ".")));
       reporter().coverage(Coverages.by(deployment));
+    } else if (!watch.failed() && !interrupt.happened()) {
+      // To the harness, such a store only seems to commit nothing.
+      store
+          .changeOfShards()
+          .map(
+              what -> new Reason(ReasonCode.WRONG_ENDPOINTS, "The audit stopped, as " + what + "."))
+          .ifPresent(reporter()::cause);
     }
     if (watch.ended()) {
       objections.forEach(deeds::object);

@@ -171,6 +171,21 @@ public final class ExternalStore implements RunStore, MemberProbe {
   }
 
   @Override
+  public Optional<String> changeOfShards() {
+    if (!settings.layout().sharded()) {
+      return Optional.empty();
+    }
+    try {
+      return settings
+          .layout()
+          .changeTo(layout().shards().stream().map(ShardLayout.Shard::members).toList());
+    } catch (UsageException unanswered) {
+      LOG.debug("The routers do not list their shards", unanswered);
+      return Optional.empty();
+    }
+  }
+
+  @Override
   public Optional<String> identify() {
     roster.hear(askMembers());
     return Identities.objection(members());

@@ -57,6 +57,11 @@ public interface RunStore extends AutoCloseable {
     return Optional.empty();
   }
 
+  /** Asks whether a sharded store still has the shards that the run began with. Says so if not. */
+  default Optional<String> changeOfShards() {
+    return Optional.empty();
+  }
+
   /** Those that have said who they are. */
   default List<MemberInfo> members() {
     return List.of();

@@ -1,14 +1,17 @@
 package io.ledgerwatch.cli.stores;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.mongodb.CursorType;
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import com.mongodb.client.MongoDatabase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -18,7 +21,10 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.bson.BsonArray;
 import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.bson.BsonValue;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +53,46 @@ class ShardedMongoIT {
             "pass.min_load=0.05")) {
       assertThat(run.expectPass().get("faults").findValues("nodes").toString())
           .matches(".*router-1.*shard-\\d-\\d.*router-\\d.*config-\\d.*");
+    }
+  }
+
+  /** The audit is behind, so it reads versions from before the move after the merge. */
+  @Test
+  void blamesOnlyTheRowThatIsLostAfterItsChunkWasMovedAndMerged() throws Exception {
+    try (Run run =
+        Run.openEnded(
+            dir,
+            "mongodb.toml",
+            "--keep-store",
+            "store.options.shards=2",
+            LIGHT,
+            "harness.audit_delay=5s")) {
+      run.awaitLoad();
+      String router = run.node("router-1").get("address").asString();
+      long deletedAt;
+      try (MongoClient cluster =
+              MongoClients.create(run.mongoUrl(router).replace("=local", "=admin"));
+          MongoClient shard =
+              MongoClients.create(run.mongoUrl(String.join(",", members(run, 1))))) {
+        gatherOn(cluster, "shard-1");
+        cluster
+            .getDatabase("ledgerwatch")
+            .getCollection("ledgerwatch/rows")
+            .deleteOne(BsonDocument.parse("{_id: 'account/0000000042'}"));
+        deletedAt =
+            shard
+                .getDatabase("local")
+                .getCollection("oplog.rs", BsonDocument.class)
+                .find(
+                    BsonDocument.parse(
+                        "{op: 'd', 'o._id': 'account/0000000042', fromMigrate: null}"))
+                .first()
+                .getTimestamp("ts")
+                .getValue();
+      }
+      JsonNode violation = run.awaitOnlyViolation();
+
+      assertThat(violation.get("first_bad_commit").asString()).isEqualTo(Long.toString(deletedAt));
     }
   }
 
@@ -134,6 +180,39 @@ class ShardedMongoIT {
       assertThat(violation.get("kind").asString()).isEqualTo("wrong-read");
       assertThat(violation.get("check").asString()).isEqualTo("sum");
       assertThat(violation.get("summary").asString()).endsWith("in a snapshot session");
+    }
+  }
+
+  /** Moves all of the run's chunks to one shard, and merges them there. */
+  private static void gatherOn(MongoClient cluster, String shard) {
+    MongoDatabase config = cluster.getDatabase("config");
+    BsonString rows = new BsonString("ledgerwatch.ledgerwatch/rows");
+    BsonValue id =
+        config
+            .getCollection("collections", BsonDocument.class)
+            .find(new BsonDocument("_id", rows))
+            .first()
+            .get("uuid");
+    List<BsonDocument> commands =
+        config
+            .getCollection("chunks", BsonDocument.class)
+            .find(new BsonDocument("uuid", id))
+            .map(
+                chunk ->
+                    new BsonDocument("moveRange", rows)
+                        .append("min", chunk.get("min"))
+                        .append("max", chunk.get("max"))
+                        .append("toShard", new BsonString(shard)))
+            .into(new ArrayList<>());
+    commands.add(
+        new BsonDocument("mergeChunks", rows)
+            .append("bounds", BsonArray.parse("[{_id: MinKey}, {_id: MaxKey}]")));
+    for (BsonDocument command : commands) {
+      // Under load, a move may give up waiting for its lock.
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .ignoreExceptionsInstanceOf(MongoException.class)
+          .untilAsserted(() -> cluster.getDatabase("admin").runCommand(command));
     }
   }
 

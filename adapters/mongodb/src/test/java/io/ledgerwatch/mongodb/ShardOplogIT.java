@@ -1,0 +1,121 @@
+package io.ledgerwatch.mongodb;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.kit.Feed;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShardOplogIT {
+  private Mongod server;
+
+  @BeforeEach
+  void start(@TempDir Path dir) throws IOException {
+    server = new Mongod(dir);
+  }
+
+  @AfterEach
+  void stop() {
+    if (server != null) {
+      server.close();
+    }
+  }
+
+  @Test
+  void readsPastEntriesOfWhichNoTwoFitIntoOneReply() {
+    long start = server.note();
+    for (String name : List.of(Snapshots.A, Snapshots.B)) {
+      server.client.collection().insertOne(Documents.of(name, new byte[9 << 20]));
+    }
+
+    assertThat(written(entries(start))).containsExactly(Snapshots.A, Snapshots.B);
+  }
+
+  @Test
+  void takesOnlyTheRunsRowsFromALargeTransaction() {
+    long start = server.note();
+    try (MongoClient client =
+            MongoClients.create("mongodb://" + server.settings.endpoints().get(0));
+        ClientSession session = client.startSession()) {
+      for (String name : List.of(Snapshots.A, Snapshots.B)) {
+        session.startTransaction();
+        client
+            .getDatabase("ledgerwatch")
+            .getCollection("test/rows", BsonDocument.class)
+            .insertOne(session, Documents.of(name, Snapshots.bytes("5")));
+        client
+            .getDatabase("shop")
+            .getCollection("files", BsonDocument.class)
+            .insertMany(
+                session,
+                Stream.generate(() -> new BsonDocument("text", new BsonString("x".repeat(1 << 20))))
+                    .limit(26)
+                    .toList());
+        session.commitTransaction();
+      }
+    }
+
+    List<BsonDocument> entries = entries(start);
+    assertThat(written(entries)).containsExactly(Snapshots.A, Snapshots.B);
+    assertThat(entries.toString().length()).isLessThan(1 << 20);
+  }
+
+  @Test
+  void aFeedEndsWhereRowsBeginToLeaveForAShardThatNobodyReads() throws InterruptedException {
+    long start = server.note();
+    beginMove("shop.files", "third");
+    beginMove("ledgerwatch.test/rows", "known");
+    server.client.collection().insertOne(Documents.of(Snapshots.A, Snapshots.bytes("5")));
+    beginMove("ledgerwatch.test/rows", "third");
+    server.client.collection().insertOne(Documents.of(Snapshots.B, Snapshots.bytes("5")));
+    server.note();
+
+    Changes changes = new Changes(1);
+    try (Feed feed =
+        new ShardMember(server.client, List.of("known")).feed(start, Feed.Purpose.HISTORY)) {
+      feed.next(changes);
+      assertThatThrownBy(() -> feed.next(changes))
+          .hasMessageContaining("the shard third was added");
+    }
+    assertThat(Snapshots.lines(changes)).singleElement().asString().endsWith("#1 none>5");
+  }
+
+  private void beginMove(String collection, String to) {
+    server.run(
+        "config",
+        "{insert: 'migrationCoordinators', documents: [{nss: '%s', recipientShardId: '%s'}]}"
+            .formatted(collection, to));
+  }
+
+  /** All from a time until now. Each answer must get further. */
+  private List<BsonDocument> entries(long after) {
+    long now = server.note();
+    List<BsonDocument> all = new ArrayList<>();
+    for (long last = after; last < now; last = ShardOplog.time(all.get(all.size() - 1))) {
+      assertThat(all.addAll(new ShardOplog(server.client).entries(last, now))).isTrue();
+    }
+    return all;
+  }
+
+  private Stream<String> written(List<BsonDocument> entries) {
+    return entries.stream()
+        .flatMap(
+            entry -> new ShardOplog(server.client).writes(entry, new Snapshots(Map.of())).stream())
+        .map(Images.Write::name);
+  }
+}
