@@ -17,14 +17,19 @@ final class ShardFeed implements Feed {
   private final MongoMember member;
   private final ShardOplog oplog;
   private final List<String> shards;
+  private final SeenChanges seen;
   private final Decisions decisions;
   private final Pool reads = new Pool("images", READ_THREADS, Duration.ofMinutes(1));
   private long scanned;
+  private long given;
 
-  ShardFeed(MongoMember member, ShardOplog oplog, List<String> shards, long after) {
+  ShardFeed(
+      MongoMember member, ShardOplog oplog, List<String> shards, SeenChanges seen, long after) {
     this.member = member;
     this.oplog = oplog;
     this.shards = shards;
+    this.seen = seen;
+    given = after;
     decisions = new Decisions(after, entry -> oplog.writes(entry, member));
     oplog.undecidedAt(after).forEach(decisions::add);
     scanned = oplog.lastEntry(after);
@@ -37,17 +42,18 @@ final class ShardFeed implements Feed {
     }
     long complete = decisions.completeThrough(scanned);
     Images.add(member, reads, decisions.take(complete), true, into);
+    seen.add(given, complete, into);
+    given = complete;
     return complete;
   }
 
-  /** The commits up to a version that the log has by now, whichever are still open. */
-  Changes decided(long through) {
+  /** Adds the commits up to a version that the log has by now, whichever are still open. */
+  void addDecided(long through, Changes changes) {
     long newest = member.newest();
     boolean more = true;
     while (more) {
       more = read(newest);
     }
-    Changes changes = new Changes(64);
     for (Images.Commit commit : decisions.take(through)) {
       commit
           .writes()
@@ -55,7 +61,6 @@ final class ShardFeed implements Feed {
               write ->
                   changes.add(commit.version(), Keys.parse(write.name()), null, write.after()));
     }
-    return changes;
   }
 
   private boolean read(long through) {

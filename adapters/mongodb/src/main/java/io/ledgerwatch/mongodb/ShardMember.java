@@ -7,6 +7,10 @@ import io.ledgerwatch.api.kit.NamedRow;
 import io.ledgerwatch.api.kit.ShardReplica;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +24,17 @@ final class ShardMember extends MongoMember implements ShardReplica {
 
   private final Client client;
   private final List<String> shards;
+  private final SeenChanges seenChanges;
   private final ShardOplog oplog;
+
+  /** By the start of each new oplog, what the member has kept from before it. */
+  private final Map<Long, Optional<SeenChanges.Kept>> restores = new ConcurrentHashMap<>();
+
   private Seen newest = Seen.NOTHING;
   private volatile Seen kept = Seen.NOTHING;
+
+  /** A new oplog from a time on, over rows from a backup. */
+  private record Restore(long start, SeenChanges.Kept kept) {}
 
   private record Seen(long version, long at) {
     static final Seen NOTHING = new Seen(0, System.nanoTime() - KEPT_NANOS);
@@ -32,11 +44,17 @@ final class ShardMember extends MongoMember implements ShardReplica {
     }
   }
 
-  /** {@code shards} are the names of all that the run reads. */
-  ShardMember(Client client, List<String> shards) {
+  /**
+   * Connects when it is first asked.
+   *
+   * @param shards the names of all that the run reads
+   * @param seenChanges shared by the members of this shard
+   */
+  ShardMember(Client client, List<String> shards, SeenChanges seenChanges) {
     super(client);
     this.client = client;
     this.shards = shards;
+    this.seenChanges = seenChanges;
     oplog = new ShardOplog(client);
   }
 
@@ -83,12 +101,19 @@ final class ShardMember extends MongoMember implements ShardReplica {
 
   @Override
   public Feed feed(long after, Feed.Purpose purpose) {
-    return new ShardFeed(this, oplog, shards, after);
+    return new ShardFeed(this, oplog, shards, seenChanges, after);
   }
 
   @Override
   public long lastEntry(long version) {
-    return oplog.lastEntry(version);
+    try {
+      return oplog.lastEntry(version);
+    } catch (StoreException e) {
+      if (e.kind() != StoreException.Kind.COLLECTED) {
+        throw e;
+      }
+      return Math.min(version, restoreAfter(version).orElseThrow(() -> e).kept.through());
+    }
   }
 
   @Override
@@ -100,8 +125,28 @@ final class ShardMember extends MongoMember implements ShardReplica {
 
   @Override
   public Changes applied(long after, long through) {
-    try (ShardFeed feed = new ShardFeed(this, oplog, shards, after)) {
-      return feed.decided(through);
+    Optional<Restore> restore = restoreAfter(after).filter(one -> one.kept.after() <= after);
+    Changes changes = new Changes(64);
+    restore.stream()
+        .flatMap(one -> one.kept.changes().stream())
+        .filter(change -> after < change.version() && change.version() <= through)
+        .forEach(change -> changes.add(change.version(), change.key(), null, change.after()));
+    long logged = restore.map(Restore::start).orElse(after);
+    try (ShardFeed feed = new ShardFeed(this, oplog, shards, seenChanges, logged)) {
+      feed.addDecided(through, changes);
     }
+    return changes;
+  }
+
+  /** The restore that took this version's oplog away, if the age of the backup can be told. */
+  private Optional<Restore> restoreAfter(long version) {
+    OptionalLong begun = oplog.begunAfter(version);
+    if (begun.isEmpty()) {
+      return Optional.empty();
+    }
+    long start = begun.getAsLong();
+    return restores
+        .computeIfAbsent(start, at -> seenChanges.keptAt(at, names -> Images.read(this, at, names)))
+        .map(found -> new Restore(start, found));
   }
 }

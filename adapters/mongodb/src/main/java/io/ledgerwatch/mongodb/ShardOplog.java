@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
@@ -18,8 +19,7 @@ import org.bson.BsonTimestamp;
 /** The oplog of a shard's member. No question leaves a cursor open. */
 record ShardOplog(Client member) {
   private static final int BATCH = 4096;
-  private static final String FORWARDS = "{find: 'oplog.rs'}";
-  private static final String BACKWARDS = "{find: 'oplog.rs', sort: {$natural: -1}}";
+  private static final BsonDocument INITIATED = BsonDocument.parse("{msg: 'initiating set'}");
   private static final String DECISIONS = "[{'o.commitTransaction': 1}, {'o.abortTransaction': 1}]";
 
   /** Where a shard records a chunk's move to another shard, before it sends any row. */
@@ -63,6 +63,15 @@ record ShardOplog(Client member) {
     return time(last(version));
   }
 
+  /** The time of the first entry, if the replica set was formed with it, and after a version. */
+  OptionalLong begunAfter(long version) {
+    return first(oursOnly(forwards()), new BsonDocument(), 1).stream()
+        .filter(entry -> INITIATED.equals(entry.get("o")))
+        .mapToLong(ShardOplog::time)
+        .filter(time -> time > version)
+        .findFirst();
+  }
+
   /**
    * The next entries that bear on the run, and the one at {@code through} if they reach that far.
    *
@@ -83,11 +92,13 @@ record ShardOplog(Client member) {
     wanted.add(times("$eq", through));
     BsonDocument filter = times("$gte", last).append("$or", wanted);
     filter.getDocument("ts").append("$lte", new BsonTimestamp(through));
-    List<BsonDocument> found = first(FORWARDS, filter, BATCH);
+    List<BsonDocument> found = first(forwards(), filter, BATCH);
     if (found.size() == 1) {
       // A reply ends at 16 MB, so the next entry may not have fitted beside the first.
       found =
-          member.read("local", find(FORWARDS, filter, 2), Client.readConcern("local")).documents();
+          member
+              .read("local", find(forwards(), filter, 2), Client.readConcern("local"))
+              .documents();
     }
     if (found.isEmpty() || time(found.get(0)) != last) {
       throw new StoreException(
@@ -183,11 +194,14 @@ record ShardOplog(Client member) {
 
   /** Unlike a scan forwards, this also sees an entry that has only just been written. */
   private BsonDocument last(long version) {
-    return first(BACKWARDS, times("$lte", version), 1).stream().findFirst().orElseThrow(this::gone);
+    BsonDocument backwards = BsonDocument.parse("{find: 'oplog.rs', sort: {$natural: -1}}");
+    return first(oursOnly(backwards), times("$lte", version), 1).stream()
+        .findFirst()
+        .orElseThrow(this::gone);
   }
 
   /** As many as fit into one reply. */
-  private List<BsonDocument> first(String scan, BsonDocument filter, int limit) {
+  private List<BsonDocument> first(BsonDocument scan, BsonDocument filter, int limit) {
     BsonDocument find =
         find(scan, filter, limit)
             .append("batchSize", new BsonInt32(limit))
@@ -196,12 +210,16 @@ record ShardOplog(Client member) {
     return Client.batch(member.run("local", find).getDocument("cursor"));
   }
 
-  private BsonDocument find(String scan, BsonDocument filter, int limit) {
-    return BsonDocument.parse(scan)
-        .append("filter", filter)
-        .append("projection", OURS_ONLY)
-        .append("let", new BsonDocument("rows", rows()))
-        .append("limit", new BsonInt32(limit));
+  private static BsonDocument forwards() {
+    return new BsonDocument("find", new BsonString("oplog.rs"));
+  }
+
+  private static BsonDocument find(BsonDocument scan, BsonDocument filter, int limit) {
+    return scan.append("filter", filter).append("limit", new BsonInt32(limit));
+  }
+
+  private BsonDocument oursOnly(BsonDocument scan) {
+    return scan.append("projection", OURS_ONLY).append("let", new BsonDocument("rows", rows()));
   }
 
   private BsonString rows() {

@@ -34,6 +34,9 @@ final class ShardedCluster implements Sharding {
   /** A move takes this part of a chunk, so that the shards stay about even. */
   private static final int SLICES = 8;
 
+  /** The changes that were read from all shards are remembered in one such part of the heap. */
+  private static final int HEAP_PARTS = 16;
+
   static boolean isRouter(BsonDocument hello) {
     return new BsonString("isdbgrid").equals(hello.get("msg"));
   }
@@ -57,10 +60,16 @@ final class ShardedCluster implements Sharding {
             ? List.of()
             : sets(settings).stream().map(shard -> Client.toPrimary(shard, Client.QUICK)).toList();
     List<String> names = settings.layout().names();
+    long bytesEach = Runtime.getRuntime().maxMemory() / HEAP_PARTS / names.size();
+    List<SeenChanges> seen = names.stream().map(any -> new SeenChanges(bytesEach)).toList();
     return new ShardedStore(
         names,
         copies.stream()
-            .map(copy -> copy.stream().map(one -> new ShardMember(one, names)).toList())
+            .map(
+                copy ->
+                    IntStream.range(0, names.size())
+                        .mapToObj(i -> new ShardMember(copy.get(i), names, seen.get(i)))
+                        .toList())
             .toList(),
         new Chunks(readConcern -> ChunkMap.read(routers, readConcern), names),
         new MongoWriter(routers, primaries, options, settings.style()),
@@ -82,7 +91,7 @@ final class ShardedCluster implements Sharding {
             + " at the members of its shards, where this user needs an account on each shard (see docs/shards.md)",
         () -> {
           for (Client client : members) {
-            ShardMember member = new ShardMember(client, layout.names());
+            ShardMember member = new ShardMember(client, layout.names(), new SeenChanges(0));
             member.get(member.decidedAt(member.newest()), List.of());
           }
         });

@@ -10,37 +10,61 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.bson.BsonDocument;
 
 /** A real replica set of one member. */
 final class Mongod implements AutoCloseable {
+  private static final String IN_A_SET = "--replSet=one";
+  private static final String ALONE = "--noauth";
   private static final Duration TO_START = Duration.ofMinutes(2);
 
   private final Ports ports = new Ports();
-  private final Process process;
+  private final int port = ports.getAsInt();
+  private final Path dir;
+  private Process process;
   final StoreSettings settings;
   final Client client;
 
   Mongod(Path dir) throws IOException {
-    int port = ports.getAsInt();
-    process = start(dir, port);
+    this.dir = dir;
+    process = start(IN_A_SET);
     settings = new StoreSettings(List.of("127.0.0.1:" + port), "test/", false, Map.of());
     client = Client.toMembers(settings, Client.SLOW).get(0);
     try {
-      Retry.within(TO_START, "no server", () -> ReplicaSet.ask(client, "hello"));
-      run(Client.ADMIN, "{replSetInitiate: {}}");
-      Retry.within(TO_START, "no primary", this::note);
+      initiate();
     } catch (RuntimeException e) {
       close();
       throw e;
     }
   }
 
-  private static Process start(Path dir, int port) throws IOException {
+  /** Starts it alone to change its rows, drops its oplog, and forms the set anew. */
+  void restore(Consumer<Client> change) throws IOException {
+    process.destroyForcibly().onExit().join();
+    process = start(ALONE);
+    try (Client alone = Client.toMembers(settings, Client.SLOW).get(0)) {
+      Retry.within(TO_START, "no server", () -> ReplicaSet.ask(alone, "hello"));
+      change.accept(alone);
+      alone.run("local", BsonDocument.parse("{dropDatabase: 1}"));
+    }
+    process.destroy();
+    process.onExit().join();
+    process = start(IN_A_SET);
+    initiate();
+  }
+
+  private void initiate() {
+    Retry.within(TO_START, "no server", () -> ReplicaSet.ask(client, "hello"));
+    run(Client.ADMIN, "{replSetInitiate: {}}");
+    Retry.within(TO_START, "no primary", this::note);
+  }
+
+  private Process start(String role) throws IOException {
     try {
       return new ProcessBuilder(
               "mongod",
-              "--replSet=one",
+              role,
               "--bind_ip=127.0.0.1",
               "--port=" + port,
               "--nounixsocket",

@@ -2,12 +2,14 @@ package io.ledgerwatch.mongodb;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.kit.Feed;
+import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -72,7 +74,9 @@ class ShardOplogIT {
 
     List<BsonDocument> entries = entries(start);
     assertThat(written(entries)).containsExactly(Snapshots.A, Snapshots.B);
-    assertThat(entries.toString().length()).isLessThan(1 << 20);
+    BsonDocument firstPart = new ShardOplog(server.client).entry(ShardOplog.time(entries.get(0)));
+    assertThat(firstPart.getDocument("o")).containsKey("partialTxn");
+    assertThat(firstPart.toString().length()).isLessThan(1 << 20);
   }
 
   @Test
@@ -86,13 +90,60 @@ class ShardOplogIT {
     server.note();
 
     Changes changes = new Changes(1);
-    try (Feed feed =
-        new ShardMember(server.client, List.of("known")).feed(start, Feed.Purpose.HISTORY)) {
+    try (Feed feed = member().feed(start, Feed.Purpose.HISTORY)) {
       feed.next(changes);
       assertThatThrownBy(() -> feed.next(changes))
           .hasMessageContaining("the shard third was added");
     }
     assertThat(Snapshots.lines(changes)).singleElement().asString().endsWith("#1 none>5");
+  }
+
+  @Test
+  void aMemberWithANewOplogTellsHowFarItWentBack() throws Exception {
+    ShardMember member = member();
+    Changes made = loseTheSecondOfTwoCommits(member);
+    long kept = made.versions().get(0);
+
+    assertThat(member.lastEntry(made.versions().get(1))).isEqualTo(kept);
+    assertThat(member.decidedAt(kept)).isEqualTo(kept);
+    assertThat(Snapshots.lines(member.applied(kept - 1, server.note())))
+        .containsExactly(kept + " #1 none>5");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a shard with a new oplog is dated only by an auditor that had read its old one",
+      failsWith = "no longer reaches back so far")
+  void soDoesOneThatThisProcessHadNotReadBefore() throws Exception {
+    Changes made = loseTheSecondOfTwoCommits(member());
+
+    assertThat(assertDoesNotThrow(() -> member().lastEntry(made.versions().get(1))))
+        .isEqualTo(made.versions().get(0));
+  }
+
+  /** Gives both commits, as the member has listed them before the restore. */
+  private Changes loseTheSecondOfTwoCommits(ShardMember member) throws Exception {
+    long start = server.note();
+    BsonDocument first = Documents.of(Snapshots.A, Snapshots.bytes("5"));
+    server.client.collection().insertOne(first);
+    server.client.collection().insertOne(Documents.of(Snapshots.B, Snapshots.bytes("5")));
+    long end = server.note();
+    Changes made = new Changes(2);
+    try (Feed feed = member.feed(start, Feed.Purpose.HISTORY)) {
+      for (long read = start; read < end; ) {
+        read = feed.next(made);
+      }
+    }
+    server.restore(
+        alone -> {
+          alone.collection().deleteMany(new BsonDocument());
+          alone.collection().insertOne(first);
+        });
+    return made;
+  }
+
+  private ShardMember member() {
+    return new ShardMember(server.client, List.of("known"), new SeenChanges(1 << 20));
   }
 
   private void beginMove(String collection, String to) {

@@ -64,8 +64,14 @@ final class ShardExaminer {
   /** A shard's log has an entry above one position, and at or below another. */
   private record Entry(long after, long through) {}
 
-  /** An entry of each shard, and how far the audit had read when they still had the last ones. */
-  private record Sight(List<Entry> entries, long readThrough) {}
+  /**
+   * The last entry of each shard.
+   *
+   * @param newest the version that every shard had reached. One that went back may have no entry
+   *     for a long way below it
+   * @param readThrough how far the audit had read when the shards still had the entries before
+   */
+  private record Sight(List<Entry> entries, long newest, long readThrough) {}
 
   ShardExaminer(CopySource source, ShardLogs logs) {
     this.source = source;
@@ -82,6 +88,7 @@ final class ShardExaminer {
     sight =
         new Sight(
             heartbeat.map(one -> Collections.nCopies(logs.names().size(), one)).orElse(List.of()),
+            heartbeat.map(Entry::through).orElse(0L),
             0);
   }
 
@@ -124,8 +131,10 @@ final class ShardExaminer {
         .store()
         .newest(copy)
         .thenCompose(
-            newest -> each(logs.names().size(), shard -> logs.lastEntry(copy, shard, newest)))
-        .thenApply(last -> new Sight(last.stream().map(at -> new Entry(at - 1, at)).toList(), read))
+            newest ->
+                each(logs.names().size(), shard -> logs.lastEntry(copy, shard, newest))
+                    .thenApply(last -> last.stream().map(at -> new Entry(at - 1, at)).toList())
+                    .thenApply(entries -> new Sight(entries, newest, read)))
         .thenCompose(
             next ->
                 each(
@@ -144,6 +153,10 @@ final class ShardExaminer {
       sight = next;
       return completedFuture(true);
     }
+    if (next.newest < Math.max(old.newest, old.readThrough)) {
+      return completedFuture(
+          false); // The lost commits may all lie above what this copy has reached.
+    }
     List<Exhibit.Setback> setbacks =
         back.stream()
             .map(
@@ -151,7 +164,7 @@ final class ShardExaminer {
                     new Exhibit.Setback(
                         logs.names().get(i), kept.get(i), old.entries.get(i).through))
             .toList();
-    long through = next.entries.stream().mapToLong(Entry::through).min().orElseThrow();
+    long through = next.newest;
     return each(back.size(), i -> logs.decidedAt(copy, back.get(i), kept.get(back.get(i))))
         .thenApply(Collections::min)
         .thenCompose(
