@@ -133,7 +133,8 @@ final class ReadLink implements Readers.Listener {
   /** The run's own time, which no fault of a wall clock moves; the epoch until it is known. */
   private Instant now(RunTime time) {
     Instant start = loadStartedAt;
-    long millis = time.now();
+    // After every node has been down, the time from a disk would hide for how long.
+    long millis = time.mayBeStale() ? RunTime.UNKNOWN : time.best();
     return start == null || millis == RunTime.UNKNOWN ? Instant.EPOCH : start.plusMillis(millis);
   }
 
