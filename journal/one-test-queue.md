@@ -62,3 +62,7 @@ own cores. No other test, seed or trial was changed for the queue. A test that w
   And the test of a power loss synced its members one after another under load, so one kept 20 entries more than the new leader and never served again. The report rightly called it not examined. The test now stops all three while it syncs.
 - The trial in all modes at once got too little load beside full lanes. Three such runs on four cores fail in the same way, so it now has cores of its own. The likely cause: Linux shares the cores equally among sessions, so a job with three lanes gets no more than a job with one.
 - A second run once got the path of a live one. Whole lists of mounts were compared to tell containers apart, and other tests mount disks at any time. One shared mount now decides. The cause is from reading; the race was not reproduced.
+
+## Nine lanes
+
+With eight lanes on 20 cores, beside other work, the load average reached 700, and nine whole runs failed as on a starved machine. The suite is bound by CPU, so fewer lanes cost little time: there are now three for every ten cores.

@@ -10,7 +10,7 @@ from .execution import Result, execute
 from .jobs import Job, Needs
 
 CORES = sorted(os.sched_getaffinity(0))
-LANES = max(1, len(CORES) * 3 // 8)
+LANES = max(1, len(CORES) * 3 // 10)
 OWN_CORES = 6
 WIDE = 3
 
