@@ -3,6 +3,7 @@ package io.ledgerwatch.mariadb;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.CheckRows;
@@ -21,6 +22,7 @@ import io.ledgerwatch.mariadb.cluster.TendedCluster;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -357,6 +359,25 @@ abstract class LedgersOnServers extends ReplicatedServers {
                             }));
 
     assertThat(answers).containsExactly(Optional.of("0"), Optional.of("1"));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a login needs no privilege to change its own password",
+      failsWith = "the login's password]\\s+expected: ")
+  void aSetupLeavesItsLoginsPasswordAlone() throws IOException {
+    change("GRANT ALL ON `our\\_run`.* TO " + TESTER);
+    String stored = "SELECT hex(authentication_string) FROM mysql.user WHERE user = 'tester'";
+    List<String> before = ask(stored);
+    StoreSettings plan =
+        withSetup(
+            "tester",
+            ACCOUNTS + "SET PASSWORD = " + product.either("PASSWORD('another')", "'another'"));
+
+    Throwable refusal = catchThrowable(() -> adapter.claim(plan, NEEDS));
+
+    assertThat(ask(stored)).as("the login's password").isEqualTo(before);
+    assertThat(refusal).isInstanceOf(IllegalArgumentException.class);
   }
 
   private CheckRows check(StoreSettings plan, Store ledger, String text) {

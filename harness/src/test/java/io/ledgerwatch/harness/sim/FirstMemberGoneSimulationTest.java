@@ -13,6 +13,8 @@ import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Commit;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
+import io.ledgerwatch.testing.KnownIssue;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -22,10 +24,20 @@ class FirstMemberGoneSimulationTest {
 
   @Test
   void withNoRowHistoryACommitThatItNeverPlacedIsNotPutAtTheEndOfItsWindow() {
-    assertThat(
-            Schedules.requireAllHold(
-                4, Schedules.withModes(GoneInTheSearch::new, Mode.OWN_POSITIONS, Mode.NO_HISTORY)))
-        .containsKey("bounded");
+    assertThat(goneInTheSearch()).containsKey("bounded");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a commit is named only by the first member's position for it",
+      failsWith = "not to contain key:\\s+\"bounded\"")
+  void thatCommitIsNamedFromTheOtherMembers() {
+    assertThat(goneInTheSearch()).doesNotContainKey("bounded");
+  }
+
+  private static Map<String, Integer> goneInTheSearch() {
+    return Schedules.requireAllHold(
+        4, Schedules.withModes(GoneInTheSearch::new, Mode.OWN_POSITIONS, Mode.NO_HISTORY));
   }
 
   @Test

@@ -1,0 +1,36 @@
+package io.ledgerwatch.postgresql;
+
+import static io.ledgerwatch.postgresql.TestCluster.ADAPTER;
+import static io.ledgerwatch.postgresql.TestCluster.NEEDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
+import io.ledgerwatch.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/** The login has REPLICATION, with which it may drop any slot. */
+class ReplicationRightTest extends OnASharedServer {
+  @Test
+  @KnownIssue(
+      value = "a setup keeps REPLICATION unless its own text mentions slots",
+      failsWith = "the team's slot]\\s+Expecting \\w+:\\s+\\[]")
+  void aSetupThatCallsTheTeamsFunctionDropsNoSlot() throws Exception {
+    server.execute("SELECT pg_create_physical_replication_slot('theirs')");
+    server.execute(
+        "CREATE FUNCTION public.tidy() RETURNS void LANGUAGE sql AS $$ SELECT pg_drop_replication_slot('theirs') $$");
+    StoreSettings settings =
+        OwnLedger.settings(
+            server.settings("run"), dir, Style.RELATIVE, OwnLedger.TABLE + "SELECT public.tidy()");
+
+    Throwable refusal = catchThrowable(() -> ADAPTER.claim(settings, NEEDS));
+    ADAPTER.remove(settings);
+
+    assertThat(
+            server.column("SELECT slot_name FROM pg_replication_slots WHERE slot_name = 'theirs'"))
+        .as("the team's slot")
+        .containsExactly("theirs");
+    assertThat(refusal).isInstanceOf(IllegalArgumentException.class);
+  }
+}

@@ -1,0 +1,60 @@
+package io.ledgerwatch.harness.sim;
+
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.harness.sim.store.Bug;
+import io.ledgerwatch.harness.sim.store.Mode;
+import io.ledgerwatch.harness.sim.store.Outcast;
+import io.ledgerwatch.harness.sim.store.Plant;
+import io.ledgerwatch.testing.KnownIssue;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/**
+ * While a member is rebuilt it skips a commit. It comes back with no history, and has halted. The
+ * bank is so small that later transfers write over both accounts.
+ */
+class RebuiltMemberSimulationTest {
+  private static final String MEMBER = "replica-2";
+
+  @Test
+  @KnownIssue(
+      value = "a halted member is judged only by its balances and its own slots",
+      failsWith = "no entry for SKIPPED_ENTRY.*stray-write-[0-9]+-replica-2: commit null")
+  void theSkippedCommitIsNamed() {
+    Schedules.requireAllHold(
+        3, Schedules.where(Rebuilt::new, one -> one.modes.equals(Set.of(Mode.NO_OLD_READS))));
+  }
+
+  private static final class Rebuilt extends BugSchedule {
+    private final Outcast outcast = new Outcast(cluster, MEMBER);
+
+    Rebuilt(long seed) {
+      super(seed, drawn -> Specs.of(new Bank(seed, 10, 1_000_000, 0, 5), 2, 40, 2, 1, 2));
+      troubled = false;
+      reading = false;
+    }
+
+    @Override
+    Store connect(SimNode node) {
+      return outcast.connect(node, super.connect(node));
+    }
+
+    @Override
+    void plan() {
+      underLoad(
+          1000,
+          2000,
+          () -> {
+            cluster.copy(MEMBER).reseed(2000 * World.MILLISECOND);
+            arm(new Plant(Bug.SKIPPED_ENTRY, MEMBER, 1));
+            world.after(
+                1500 * World.MILLISECOND,
+                () -> {
+                  outcast.leave();
+                  outcast.halt();
+                });
+          });
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.ledgerwatch.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.testing.KnownIssue;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FaultKindTest {
+  @Test
+  @KnownIssue(
+      value = "only an unsharded store's leader is told from its other members",
+      failsWith = "duplicate.*in:\\s+\\[\"kill shard-1\", \"kill shard-1\"]")
+  void aShardsLeaderIsToldFromItsStandby() {
+    FakeRun run = new FakeRun();
+    run.reporter.chronicle().leader("shard-1", "shard-1-2", FakeRun.START);
+    run.serve(30_000, 10, 2000);
+    run.reporter.fault(new AppliedFault(1, "kill", List.of("shard-1-3"), 10_000, 11_000L, ""));
+    run.reporter.fault(new AppliedFault(2, "kill", List.of("shard-1-2"), 20_000, 21_000L, ""));
+
+    assertThat(run.pass().faults())
+        .extracting(AppliedFault::kind)
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+  }
+}
