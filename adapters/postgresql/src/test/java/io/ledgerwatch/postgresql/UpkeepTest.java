@@ -518,7 +518,8 @@ class UpkeepTest extends OnASharedServer {
   @Test
   @KnownIssue(
       value = "a reply has no LSN, so a commit that is lost before it is decoded has only bounds",
-      failsWith = "to contain exactly \\(and in same order\\):\\s+\\[0L]")
+      failsWith =
+          "actual:\\s+\\[[1-9][0-9]*L]\\s+to contain exactly \\(and in same order\\):\\s+\\[0L]")
   void aReplyNamesItsCommit() {
     try (Run run = new Run("named")) {
       long start = run.bank.newest("primary");

@@ -372,7 +372,7 @@ class GaleraNeighboursIT {
   @Order(Integer.MAX_VALUE)
   @KnownIssue(
       value = "a node that was voted out streams no binlog, so its aborted commits get only bounds",
-      failsWith = "Expecting code not to raise a throwable but caught.*StoreException")
+      failsWith = "but caught.*StoreException: \\S+ is not in the cluster now")
   void theLastCommitsOfANodeThatIsVotedOutAreListed() throws Exception {
     long end = beat();
     cluster.sql(

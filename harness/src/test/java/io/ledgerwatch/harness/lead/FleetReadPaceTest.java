@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 
 class FleetReadPaceTest {
   @Test
-  @KnownIssue(value = "one slow reader lowers a whole fleet's load", failsWith = "the load allowed")
+  @KnownIssue(
+      value = "one slow reader lowers a whole fleet's load",
+      failsWith = "the load allowed]\\s+Expecting 700000\\.0 to be infinite")
   void oneSlowReaderOfAHundredLowersNothing() {
     CommitCurve commits = new CommitCurve(Duration.ofMinutes(1));
     ReadPace pace = new ReadPace(commits);

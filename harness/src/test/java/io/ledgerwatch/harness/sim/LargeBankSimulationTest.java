@@ -58,7 +58,8 @@ class LargeBankSimulationTest {
   @Test
   @KnownIssue(
       value = "a sound snapshot's tally gives back only one row",
-      failsWith = "RIGHT_FINDING: accounts")
+      failsWith =
+          "^2 schedules failed(.*?RIGHT_FINDING: accounts.*?INCONCLUSIVE[^\n]*code=unexplained){2}")
   void andSoAreTwoSuchRows() {
     Schedules.requireAllHold(2, seed -> new Forgotten(seed, LAST - 1, LAST));
   }

@@ -104,7 +104,8 @@ class NoMoreHistorySimulationTest {
   @Test
   @KnownIssue(
       value = "a follower may be reloading, so it is not read as it is",
-      failsWith = "the follower is wrong.*INCONCLUSIVE")
+      failsWith =
+          "the follower is wrong.*committed=[1-9].*INCONCLUSIVE.*history-lost.*follower \\(gone\\)")
   void aWrongBalanceOnAFollowerIsFound() {
     Schedules.requireStillHold(
         Schedules.withModes(

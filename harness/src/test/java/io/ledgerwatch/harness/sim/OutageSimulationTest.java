@@ -1,13 +1,17 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Outage;
 import io.ledgerwatch.audit.Outage.Cause;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.facts.Outages;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -56,7 +60,14 @@ class OutageSimulationTest {
     Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.LOAD_ENDS));
   }
 
+  @Test
+  void oneOfLittleMoreThanHalfASecondIsListed() {
+    Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.BRIEF));
+  }
+
   private enum Trouble {
+    /** As {@link #ROUNDS_HANG}, but for 600 ms, in which no commit is answered either. */
+    BRIEF,
     LOAD_ENDS,
     /** The store is never out, but the workers run for only a moment in every 400 ms. */
     WORKERS_STARVE,
@@ -70,7 +81,7 @@ class OutageSimulationTest {
     ALL_FREEZE;
 
     boolean hangs() {
-      return this == ROUNDS_HANG || this == TRICKLE_HANGS;
+      return this == BRIEF || this == ROUNDS_HANG || this == TRICKLE_HANGS;
     }
   }
 
@@ -109,6 +120,7 @@ class OutageSimulationTest {
     private long outMillis() {
       return switch (trouble) {
         case WORKERS_STARVE -> 0;
+        case BRIEF -> 600;
         case ROUNDS_HANG -> 900;
         case TRICKLE_HANGS -> 2000;
         default -> OUT_MILLIS;
@@ -144,6 +156,16 @@ class OutageSimulationTest {
     @Override
     Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
+        @Override
+        public CompletableFuture<Commits> commit(Transactions batch) {
+          return super.commit(batch)
+              .thenCompose(
+                  reply ->
+                      out && trouble == Trouble.BRIEF
+                          ? Futures.after(node, Duration.ofSeconds(3)).thenApply(due -> reply)
+                          : CompletableFuture.completedFuture(reply));
+        }
+
         @Override
         public CompletableFuture<LatestRows> readLatest(long[] keys) {
           if (!out) {

@@ -183,6 +183,7 @@ class PaymentSimulationTest {
     private boolean names(Finding entry, Commit first) {
       entry.checks().forEach(one -> world.mark("a check as an effect"));
       return Objects.equals(entry.firstBadCommit(), first.version())
+          && entry.transfers().stream().map(TransferId::of).anyMatch(first.id()::equals)
           && (modes.contains(Mode.SHARED_POSITIONS)
               || (entry.kind().equals(flaw.kind.label())
                   && entry.transfers().stream()

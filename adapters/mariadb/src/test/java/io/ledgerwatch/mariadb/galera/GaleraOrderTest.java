@@ -183,7 +183,7 @@ class GaleraOrderTest {
   @Test
   @KnownIssue(
       value = "a node that goes on in GTID domain 0 after a crash has no history from there on",
-      failsWith = "Expecting any elements of:.*to match given predicate")
+      failsWith = "Expecting any elements of:\\s+\\[\"1=10\"]\\s+to match")
   void theClustersCommitsAreFollowedIntoDomainZero() {
     open(0, file("log.1", 1, NONE), file("log.2", NONE, NONE));
     commit(1, 10);

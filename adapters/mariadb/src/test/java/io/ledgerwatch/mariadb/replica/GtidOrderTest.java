@@ -111,7 +111,7 @@ class GtidOrderTest {
   @Test
   @KnownIssue(
       value = "a MariaDB replica that is reloaded without its binlog state loses its positions",
-      failsWith = "is not sorted")
+      failsWith = "is not sorted.*group was:\\s+\\[11012182L, 7010940L]")
   void positionsRiseThoughAReloadForgetsAnEarlierSource() {
     open("[0-9-500,0-1-600]", GroupNumbers.NO_GROUP);
     log("0-1-", 601);
