@@ -24,7 +24,7 @@ public final class TypedSecrets {
   /** The options by which the stores' own tools take a password. */
   private static final Pattern OPTION =
       Pattern.compile(
-          "(?:\\b(?:mysql|mariadb)[\\w-]*(?: +[^\\s;|&]+){0,20}? +-p(?!\\d{1,5}\\b)"
+          "(?:\\b(?:mysql|mariadb)[\\w-]*(?: +-[^\\s;|&]+(?: +[^-\\s;|&][^\\s;|&]*)?){0,10}? +-p(?!=|\\d{1,5}\\b)"
               + "|(?:\\bmongo(?:sh|dump|restore|export|import|stat|top)(?: +[^\\s;|&]+){0,20}?|\\bsshpass) +(?:-p|--password) +"
               + "|\\b(?:etcdctl|curl)(?: +[^\\s;|&]+){0,20}? +(?:-u *|--user[ =]+)['\"]?[\\w.@$-]+:"
               + "|\\betcdctl(?: +[^\\s;|&]+){0,20}? +--password +)"

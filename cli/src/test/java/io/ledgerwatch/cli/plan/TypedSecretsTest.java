@@ -39,6 +39,8 @@ class TypedSecretsTest {
       strings = {
         "mysql -u me -p\"$PW\" -P3306 -e stop; mkdir -pv x",
         "ssh mysql-1 -p2222 reboot",
+        "runuser -u mysql -- ls; sudo -u mysql cp -pR a b",
+        "kubectl patch pod mysql -p={}",
         "mongosh $1 -p \"$PW\" --port 1",
         "curl -u me:$PW http://db:8008/restart",
         "etcdctl --user=\"$LOGIN\" --endpoints db:2379 defrag",

@@ -61,6 +61,7 @@ final class TotalWatch {
   private boolean askedAfterLoad;
   private long longestNanos;
   private int shortInARow;
+  private boolean excused;
   private long dueAt;
   private long lastNanos;
 
@@ -172,10 +173,9 @@ final class TotalWatch {
     Bank bank = keeper.judge().setting().bank();
     String copy = total.copy();
     Heartbeat shown = Heartbeat.parse(Objects.requireNonNullElse(answer.marker(), ""));
-    boolean placed =
-        answer.version() > 0
-            && layout.promisesPositions(Objects.requireNonNullElse(copy, layout.members().get(0)))
+    boolean numbered = layout.promisesPositions(Objects.requireNonNullElse(copy, layout.members().get(0)))
             && (copy == null || !layout.kind(copy).downstream());
+    boolean placed = numbered && answer.version() > 0;
     Exhibit.Sum sum =
         new Exhibit.Sum(
             copy,
@@ -186,7 +186,9 @@ final class TotalWatch {
             Math.min(
                 shown.floor(), keeper.facts().part(OwnSums.NONE).through().getOrDefault(name, 0L)),
             placed ? answer.version() : Finding.UNBOUNDED);
-    if (sum.isOf(bank) && shown.floor() == 0) {
+    // A member that replays its log from the start says so by its version.
+    boolean replays = numbered && answer.version() < keeper.facts().heartbeat().floor();
+    if (shown.floor() == 0 && (replays || sum.isOf(bank))) {
       gaveNone("its snapshot is from before the load");
       return;
     }
@@ -194,18 +196,30 @@ final class TotalWatch {
     long latest = keeper.facts().heartbeat().ordinal();
     if (sum.isOf(bank)) {
       shortInARow = 0;
+      excused = false;
       keeper.learn(OwnSums.of(name, new OwnSums.Right(askedAfterLoad, latest, tokensBefore)));
       return;
     }
     // The opening has seen the whole bank on every copy, so even an empty answer is a wrong one.
-    OwnSums.Right last = keeper.facts().part(OwnSums.NONE).right().get(name);
     // The next heartbeat may be on its way already.
     long window = Math.max(shown.ordinal(), latest) + 2;
     keeper.learn(
         OwnSums.of(
             name,
-            new OwnSums.Wrong(sum, window, last == null ? tokensBefore : last.tokens(), false)));
+            new OwnSums.Wrong(sum, window, whenWhole(tokensBefore), false)));
     rest(0);
+  }
+
+  /**
+   * The tokens that must have changed to excuse a short sum. A reload may have begun at any time
+   * since the last right sum, but it excuses only one, and a restart on the same history none.
+   */
+  private String whenWhole(String tokensBefore) {
+    OwnSums.Right last = keeper.facts().part(OwnSums.NONE).right().get(name);
+    String history = tokensBefore.substring(tokensBefore.lastIndexOf(' ') + 1);
+    return last == null || excused || (!history.isEmpty() && last.tokens().endsWith(" " + history))
+        ? tokensBefore
+        : last.tokens();
   }
 
   private void settle(OwnSums.Wrong wrong) {
@@ -244,6 +258,7 @@ final class TotalWatch {
               "A total that %s gave lacked some accounts. That copy restarted, but nothing shows that it was loaded anew."
                   .formatted(name)));
     } else {
+      excused = true;
       keeper.learn(OwnSums.of(name, wrong.excuse()));
     }
   }

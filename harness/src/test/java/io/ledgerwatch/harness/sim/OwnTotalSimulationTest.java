@@ -70,6 +70,8 @@ class OwnTotalSimulationTest {
     TORN_WHILE_ANOTHER_COPY_IS_DOWN(true),
     NO_MARKER(true),
     FOLLOWER_ALWAYS_SHORT(true),
+    ALWAYS_SHORT_AFTER_A_REPLACEMENT(true),
+    MEMBER_REPLAYS_ITS_LOG(false),
     MEMBER_REPLACED(false),
     FOLLOWER_RELOADED(false),
     FOLLOWER_NOT_ATOMIC(false),
@@ -121,13 +123,16 @@ class OwnTotalSimulationTest {
       world.mark("struck");
       if (strike == Strike.REFUSED) {
         throw new StoreException(StoreException.Kind.UNAVAILABLE, "permission denied");
-      } else if (strike == Strike.MEMBER_REPLACED || strike == Strike.FOLLOWER_RELOADED) {
+      } else if (strike == Strike.MEMBER_REPLAYS_ITS_LOG) {
+        armed = false;
+        return new OwnTotal.Answer(right.query(), 0, 0, BigDecimal.ZERO, null);
+      } else if (strike == Strike.MEMBER_REPLACED || strike == Strike.FOLLOWER_RELOADED || (strike == Strike.ALWAYS_SHORT_AFTER_A_REPLACEMENT && position == 0)) {
         cluster.copy(victim).reseed(500 * World.MILLISECOND);
       } else if (strike == Strike.TORN_AND_ITS_LEADER_DIES) {
         world.after(300 * World.MILLISECOND, world.node(leader().orElseThrow())::kill);
       }
 
-      armed = strike == Strike.FOLLOWER_ALWAYS_SHORT;
+      armed = strike.name().contains("ALWAYS_SHORT");
       position = cluster.copy("primary").positionOf(cluster.copy(victim).version());
       boolean torn = strike.name().startsWith("TORN") || strike == Strike.FOLLOWER_NOT_ATOMIC;
       return new OwnTotal.Answer(
