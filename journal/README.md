@@ -163,6 +163,15 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 | [The cost of ending the wrong answers](cost-of-ending-wrong-answers.md) | How much slower than 0.3.0 is the present audit? |
 | [One migration for old files](one-migration.md) | Where do the fields that an earlier release lacks get their values? In a table by record, which a test holds against every release. |
 
+## Since 0.4.0
+
+- [Confining a setup on MySQL and MariaDB](confining-a-mysql-setup.md)
+- [What the owed checks and saved suspicions cost](cost-of-owed-checks.md)
+- [PostgreSQL itself confines a setup and its ledger](postgresql-ledger-role.md)
+- [Are the changed tests still strict?](review-of-changed-tests.md)
+- [A read that looks wrong is a saved suspicion](suspicions.md)
+- [What a run owes](what-a-run-owes.md)
+
 ## Bugs
 
 They have [a folder of their own](bugs/README.md), indexed by harm and cause.

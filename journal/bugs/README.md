@@ -1,9 +1,44 @@
 # Bugs
 
 One entry for each: who found it, how it showed, its cause, the fix and its test. Each is listed once, under its worst harm and its main cause; both are model-labelled.
-[The known issues](../../docs/known-issues.md) list those that are still open.
+[The known issues](../../README.md#known-issues) list those that are still open.
 
 ## False passes
+
+Mended since 0.4.0, by harm alone:
+
+- [A check's stored function saw only 21 rows](check-saw-21-rows.md)
+- [`collect` gave another verdict than `run`](collect-and-run-disagreed.md)
+- [A fleet passed with a fault that a dead host never applied](dead-host-owed-a-fault.md)
+- [Our own fence hid a commit that a follower had skipped](fence-over-a-skipped-receipt.md)
+- [The filters of a MySQL replica with several channels were not checked](filters-of-several-channels.md)
+- [A changed repeat passed while the reader was behind](kafka-changed-repeat.md)
+- [A tombstone deleted a live account, and the run passed](kafka-keys-and-tombstones.md)
+- [A stale read that never healed passed](lasting-stale-read-passed.md)
+- [A host that missed one night joined the next](late-host-joined-the-next-night.md)
+- [Unreadable disks and other losses barred no pass](losses-that-were-only-mentioned.md)
+- [A made-up balance on an unordered follower passed](made-up-balance-modulo-64.md)
+- [A night lost a violation](night-lost-a-violation.md)
+- [A run passed with no read of a single row under load](no-read-under-load-passed.md)
+- [An outage that ran into the end of the load was cut off there](outage-cut-off-by-the-end-of-load.md)
+- [A wrong total of the store's own passed](own-total-not-owed.md)
+- [A pause could outlast `max_pause` and pass](pauses-that-did-not-count.md)
+- [A wrong piece of a snapshot passed once its auditor had died](piece-of-a-dead-auditor.md)
+- [A subscriber's trigger left an update out, and the run passed](postgresql-trigger-skips-an-update.md)
+- [Release 19's second count of skipped updates was not read](postgresql-update-deleted.md)
+- [At repeatable read, a ledger that paid a racing retry twice passed](repeat-hidden-at-repeatable-read.md)
+- [After the whole harness restarted, all unverified windows became one](restart-merged-the-windows.md)
+- [A store that stayed slow after any fault met `max_p99`](slow-for-good-met-max-p99.md)
+- [`collect` met `max_p99` without the slowest host's records](slowest-host-missing-met-max-p99.md)
+- [A logged statement made money through a view, and the run passed](statement-through-a-view.md)
+- [Commits that no history showed counted as verified](stretch-that-no-member-showed.md)
+- [`trend` called an unfinished night a pass, and refused every night after an empty one](trend-passed-an-unfinished-night.md)
+- [Five commits in 15 s passed at the highest rate](trickle-at-max.md)
+- [A wrong read passed if the question about it failed](unsettled-read-passed.md)
+- [A worker read more than the whole bank, and the run passed](worker-read-more-than-the-bank.md)
+- [A wrong balance passed if the lead auditor died](wrong-balance-lost-with-the-leader.md)
+- [No balance was judged while the audit lagged by over 20 s](wrong-balance-while-the-audit-lagged.md)
+- [A wrong read was lost with the node that saw it](wrong-read-died-with-its-node.md)
 
 A guess was taken for a fact:
 
@@ -66,6 +101,19 @@ A failure was dropped:
 
 ## False alarms
 
+Mended since 0.4.0, by harm alone:
+
+- [Faults of the harness alone gave an outage by the store](cut-off-leader-blamed-the-store.md)
+- [A new type of the balance column failed a sound topic](kafka-balance-type.md)
+- [Debezium 3.6.0's short count failed a sound topic](kafka-counts-after-a-restart.md)
+- [A reader began at a snapshot's copy of the mark](kafka-mark-in-a-snapshot.md)
+- [Repeats in added partitions failed a sound topic](kafka-replay-into-a-grown-topic.md)
+- [Today's chunk map was taken for the past](mongodb-chunk-owners-guessed.md)
+- [A replaced shard was reported as lost commits](mongodb-shard-replaced.md)
+- [The owed total accused a refilled member, and excused a damaged one](own-total-of-a-restarted-member.md)
+- [A check failed while its table was rewritten](postgresql-check-during-rewrite.md)
+- [The adapter's own waits were reported as outages](postgresql-outages-of-our-own.md)
+
 A guess was taken for a fact:
 
 - [A sound read was called wrong when the store applied differences](guessed-leg.md)
@@ -100,6 +148,15 @@ Another run's or owner's things were taken for this run's:
 - [`clean` freed the prefix of a suspended run](suspended-run-lost-its-prefix.md)
 
 ## Wrong or missing commits and bounds
+
+Mended since 0.4.0, by harm alone:
+
+- [Bounds ended before the fault](bounds-that-ended-too-early.md)
+- [A partition was cut while its reader was down, and a later commit was named](kafka-cut-while-the-reader-is-down.md)
+- [A restored shard got no commit](restored-shard-got-no-commit.md)
+- [A second copy that misnumbered was not blamed](second-slip-unblamed.md)
+- [A wrong read's bounds ended before the read](wrong-read-bounds-ended-early.md)
+- [Empty or outdated reads were called a loss](wrong-reads-called-a-loss.md)
 
 A guess was taken for a fact:
 
@@ -139,6 +196,15 @@ A size, a number, a name or an option:
 
 ## Wrong entries
 
+Mended since 0.4.0, by harm alone:
+
+- [One entry replayed as two](entry-replayed-as-two.md)
+- [Two large oplog entries stopped the audit of a shard](mongodb-large-entries-stopped-a-shard.md)
+- [Of members restored to different ages, only the oldest were blamed](only-the-oldest-backup-blamed.md)
+- [A brief wrong read hid a damaged row](rot-hidden-by-a-wrong-read.md)
+- [A torn commit after a loss had no entry](torn-commit-hidden-by-a-loss.md)
+- [A wrong total gave no finding while another copy was down](total-waited-for-another-copy.md)
+
 A guess was taken for a fact:
 
 - [Junk in one member's slots was blamed on the others](junk-slots-blamed-the-others.md)
@@ -177,6 +243,16 @@ A fixed time, or the wrong clock:
 
 ## Wrong figures
 
+Mended since 0.4.0, by harm alone:
+
+- [A clock fault made the longest time unread too low](clock-hid-time-unread.md)
+- [`count` was 6 for five strikes](count-above-the-strikes.md)
+- [A loss's "first" transfer was one of its last](first-lost-transfer-was-a-late-one.md)
+- [A host that outlasted its run lowered the collected rate](late-host-lowered-the-rate.md)
+- [`planted.jsonl` gave only the fees of a loss, and lacked most of 10,000 strikes](planted-file-was-wrong.md)
+- [The longest time unread could be far too high](time-unread-too-high.md)
+- [`trend` missed an outage that had tripled](trend-allowed-for-draws-that-were-the-same.md)
+
 A guess was taken for a fact:
 
 - [`collect` said that a folder of 0.2.0 had lost all its history](collect-old-folder.md)
@@ -205,6 +281,20 @@ A size, a number, a name or an option:
 - [The amount of a loss could wrap round](lost-amount-wrapped.md)
 
 ## Harm to servers or files
+
+Mended since 0.4.0, by harm alone:
+
+- [Throwaway Galera handed a path with an apostrophe to a shell](galera-path-in-a-shell.md)
+- [On MySQL and MariaDB, what a setup had made was dropped by name](mysql-dropped-by-name.md)
+- [On MySQL, `clean` dropped a table that had the user's trigger](mysql-hidden-trigger.md)
+- [A MariaDB setup dropped the user's database](mysql-setup-changed-other-databases.md)
+- [`clean` said that nothing was left, and left a member paused](notes-of-a-user-with-no-home.md)
+- [On release 18 a run stopped the user's subscription](postgresql-generated-column.md)
+- [A ledger's trigger filled the user's real outbox](postgresql-ledger-fills-an-outbox.md)
+- [A paused auditor held up the primary's shutdown](postgresql-paused-reader-holds-shutdown.md)
+- [A run could take all of a server's slots](postgresql-readers-take-every-slot.md)
+- [A setup changed the user's types for good](postgresql-setup-alters-a-type.md)
+- [Transfers were committed on a read-only replica](write-endpoint-on-a-mysql-replica.md)
 
 Nothing looked there:
 
@@ -249,6 +339,12 @@ A size, a number, a name or an option:
 
 ## Secrets and access
 
+Mended since 0.4.0, by harm alone:
+
+- [A password that was typed into a command stood in the reports](known-password-in-the-reports.md)
+- [The password of a JDBC URL was not masked](password-of-a-connection-string.md)
+- [What a fault command printed was copied into the evidence and the reports](private-output-was-published.md)
+
 Nothing looked there:
 
 - [An etcd token was not among the known secrets](token-file-not-hidden.md)
@@ -263,6 +359,12 @@ A race, or knowledge that ended with a process:
 - [A secret stayed in a log while its command ran](secret-in-a-running-log.md)
 
 ## Needlessly inconclusive
+
+Mended since 0.4.0, by harm alone:
+
+- [With `audit_delay`, a fault that could never come was accepted](fault-due-in-the-audit-delay.md)
+- [A loss was blamed on compaction when the login could only read](kafka-loss-blamed-on-compaction.md)
+- [A connector without the receipts was not refused](kafka-without-receipts.md)
 
 Nothing looked there:
 
@@ -333,6 +435,14 @@ A fixed time, or the wrong clock:
 
 ## Commands and runs that did not work
 
+Mended since 0.4.0, by harm alone:
+
+- [A run that was killed while it sharded its collection blocked all later ones](mongodb-killed-while-sharding.md)
+- [A run that MySQL refused for a foreign key blocked all later runs](mysql-refusal-kept-the-claim.md)
+- [`collect` refused the parts of one plan from machines of two sizes](parts-from-machines-of-two-sizes.md)
+- [`shrink` tried another plan than the run's](shrink-reordered-chained-faults.md)
+- [The second run beside Debezium was refused](trial-marker-looked-foreign.md)
+
 A guess was taken for a fact:
 
 - [`history` was short, and did not say so](history-silently-short.md)
@@ -376,6 +486,10 @@ A size, a number, a name or an option:
 - [Closures and dead slots grow with each stream](streams-leave-remains.md)
 
 ## Tests and reviews
+
+Mended since 0.4.0, by harm alone:
+
+- [CI's install step failed on a fresh machine, and said nothing](ci-install-failed-in-silence.md)
 
 Nothing looked there:
 

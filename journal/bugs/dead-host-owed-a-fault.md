@@ -8,3 +8,5 @@
 Hosts pass on the first application of each fault and the latest 64; a host that is gone for good misses those too.
 
 **Test.** `DuesTest`.
+
+**A bug of the fix.** A model tester of it had a recurring command that took longer than its period. The recurrences that were still in line at the end counted as a dead host's, so a sound fleet was inconclusive. A live host now writes those down as skipped too.

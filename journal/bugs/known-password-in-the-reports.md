@@ -11,3 +11,5 @@ Masking every string of a report: a password of four digits changed commits, as 
 The new refusals apply only to a plan that is about to run, so that stored runs still open and `clean` still takes an old plan.
 
 **Test.** `TypedSecretsTest`, `SecretsIT`.
+
+**A bug of the fix.** A model tester of it had `sudo -u mysql cp -pr` refused. Only options may now stand between the client's name and its `-p`.

@@ -188,8 +188,6 @@ public final class Injector implements AutoCloseable {
       // A fault that recurs while there is no leader strikes once when there is one.
       if (!isAiming(episode.index()) && !isHeld(episode.index())) {
         waiting.add(episode);
-      } else {
-        operations.skip(episode);
       }
     }
     operations.report();

@@ -176,7 +176,7 @@ final class Operations implements AutoCloseable {
         answers -> began(episode, deeds, answers));
   }
 
-  /** Writes down that this host came back too late for its part, so that it does not owe that. */
+  /** Writes down that this host was too late for its part, so that it does not owe that. */
   void skip(Episode episode) {
     Set<String> begun = book.of(episode.number()).keySet();
     book.note(
@@ -380,6 +380,10 @@ final class Operations implements AutoCloseable {
     } else if (answers.size() == episode.nodes().size()) {
       String cause = String.join(", ", episode.nodes()) + " had died already";
       listener.failed().accept(sentence(episode, "applied", cause));
+    }
+    // It was still in line behind a slow command when the run ended.
+    if (audited && answers.size() < deeds.size()) {
+      skip(episode);
     }
   }
 }

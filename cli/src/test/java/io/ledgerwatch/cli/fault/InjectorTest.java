@@ -294,6 +294,21 @@ class InjectorTest {
   }
 
   @Test
+  void aRecurrenceThatIsStillInLineAtTheEndIsWrittenDownAsSkipped() throws IOException {
+    try (Injector injector =
+        start(
+            """
+            faults = [{at='1s', action='upkeep', target='log-1', every='1s'}]
+            store.commands.upkeep = 'cd $LEDGERWATCH_RUN; until [ -e go ]; do sleep 0.05; done'
+            """)) {
+      injector.advance(2000, "", true);
+      injector.auditEnded();
+      Files.createFile(dir.resolve("go"));
+    }
+    assertThat(book.of(2).values()).singleElement().matches(Deed::wasSkipped);
+  }
+
+  @Test
   void aFaultThatWasMissedOrIsAnotherHostsDoesNotCount() throws IOException {
     Injector injector =
         start(
