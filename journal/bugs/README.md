@@ -199,7 +199,6 @@ A size, a number, a name or an option:
 Mended since 0.4.0, by harm alone:
 
 - [One entry replayed as two](entry-replayed-as-two.md)
-- [Two large oplog entries stopped the audit of a shard](mongodb-large-entries-stopped-a-shard.md)
 - [Of members restored to different ages, only the oldest were blamed](only-the-oldest-backup-blamed.md)
 - [A brief wrong read hid a damaged row](rot-hidden-by-a-wrong-read.md)
 - [A torn commit after a loss had no entry](torn-commit-hidden-by-a-loss.md)
@@ -362,6 +361,7 @@ A race, or knowledge that ended with a process:
 
 Mended since 0.4.0, by harm alone:
 
+- [Two large oplog entries stopped the audit of a shard](mongodb-large-entries-stopped-a-shard.md)
 - [With `audit_delay`, a fault that could never come was accepted](fault-due-in-the-audit-delay.md)
 - [A loss was blamed on compaction when the login could only read](kafka-loss-blamed-on-compaction.md)
 - [A connector without the receipts was not refused](kafka-without-receipts.md)

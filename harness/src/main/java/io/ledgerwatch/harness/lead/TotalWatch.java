@@ -62,6 +62,7 @@ final class TotalWatch {
   private long longestNanos;
   private int shortInARow;
   private boolean excused;
+  private long lastRightVersion;
   private long dueAt;
   private long lastNanos;
 
@@ -187,7 +188,7 @@ final class TotalWatch {
                 shown.floor(), keeper.facts().part(OwnSums.NONE).through().getOrDefault(name, 0L)),
             placed ? answer.version() : Finding.UNBOUNDED);
     // A member that replays its log from the start says so by its version.
-    boolean replays = numbered && answer.version() < keeper.facts().heartbeat().floor();
+    boolean replays = answer.version() < (numbered ? keeper.facts().heartbeat().floor() : lastRightVersion);
     if (shown.floor() == 0 && (replays || sum.isOf(bank))) {
       gaveNone("its snapshot is from before the load");
       return;
@@ -197,6 +198,7 @@ final class TotalWatch {
     if (sum.isOf(bank)) {
       shortInARow = 0;
       excused = false;
+      lastRightVersion = answer.version();
       keeper.learn(OwnSums.of(name, new OwnSums.Right(askedAfterLoad, latest, tokensBefore)));
       return;
     }
