@@ -147,7 +147,9 @@ class FaultsIT {
     assertThat(Report.read(run).reasons())
         .extracting(Reason::text)
         .anySatisfy(text -> assertThat(text).contains("member-2 ended with status", "SIGABRT"))
-        .anySatisfy(text -> assertThat(text).contains("typo member-1", "status 127", "member-1-commands.log"));
+        .anySatisfy(
+            text ->
+                assertThat(text).contains("typo member-1", "status 127", "member-1-commands.log"));
     assertThat(run.resolve("logs/member-1-commands.log")).content().contains("dokcer: not found");
     await()
         .atMost(Program.PATIENCE)

@@ -174,7 +174,8 @@ final class TotalWatch {
     Bank bank = keeper.judge().setting().bank();
     String copy = total.copy();
     Heartbeat shown = Heartbeat.parse(Objects.requireNonNullElse(answer.marker(), ""));
-    boolean numbered = layout.promisesPositions(Objects.requireNonNullElse(copy, layout.members().get(0)))
+    boolean numbered =
+        layout.promisesPositions(Objects.requireNonNullElse(copy, layout.members().get(0)))
             && (copy == null || !layout.kind(copy).downstream());
     boolean placed = numbered && answer.version() > 0;
     Exhibit.Sum sum =
@@ -188,7 +189,8 @@ final class TotalWatch {
                 shown.floor(), keeper.facts().part(OwnSums.NONE).through().getOrDefault(name, 0L)),
             placed ? answer.version() : Finding.UNBOUNDED);
     // A member that replays its log from the start says so by its version.
-    boolean replays = answer.version() < (numbered ? keeper.facts().heartbeat().floor() : lastRightVersion);
+    boolean replays =
+        answer.version() < (numbered ? keeper.facts().heartbeat().floor() : lastRightVersion);
     if (shown.floor() == 0 && (replays || sum.isOf(bank))) {
       gaveNone("its snapshot is from before the load");
       return;
@@ -205,10 +207,7 @@ final class TotalWatch {
     // The opening has seen the whole bank on every copy, so even an empty answer is a wrong one.
     // The next heartbeat may be on its way already.
     long window = Math.max(shown.ordinal(), latest) + 2;
-    keeper.learn(
-        OwnSums.of(
-            name,
-            new OwnSums.Wrong(sum, window, whenWhole(tokensBefore), false)));
+    keeper.learn(OwnSums.of(name, new OwnSums.Wrong(sum, window, whenWhole(tokensBefore), false)));
     rest(0);
   }
 

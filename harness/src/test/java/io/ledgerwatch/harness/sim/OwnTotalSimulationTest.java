@@ -126,7 +126,9 @@ class OwnTotalSimulationTest {
       } else if (strike == Strike.MEMBER_REPLAYS_ITS_LOG) {
         armed = false;
         return new OwnTotal.Answer(right.query(), 0, 0, BigDecimal.ZERO, null);
-      } else if (strike == Strike.MEMBER_REPLACED || strike == Strike.FOLLOWER_RELOADED || (strike == Strike.ALWAYS_SHORT_AFTER_A_REPLACEMENT && position == 0)) {
+      } else if (strike == Strike.MEMBER_REPLACED
+          || strike == Strike.FOLLOWER_RELOADED
+          || (strike == Strike.ALWAYS_SHORT_AFTER_A_REPLACEMENT && position == 0)) {
         cluster.copy(victim).reseed(500 * World.MILLISECOND);
       } else if (strike == Strike.TORN_AND_ITS_LEADER_DIES) {
         world.after(300 * World.MILLISECOND, world.node(leader().orElseThrow())::kill);
