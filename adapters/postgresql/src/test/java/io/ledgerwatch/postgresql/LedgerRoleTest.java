@@ -154,6 +154,30 @@ class LedgerRoleTest extends OnASharedServer {
   }
 
   @Test
+  void aTriggerThatIsAddedLaterWritesInItsOwnSchema() throws Exception {
+    server.execute(
+        """
+        CREATE SCHEMA swap CREATE TABLE log (n serial); GRANT USAGE ON SCHEMA swap TO PUBLIC;
+        CREATE FUNCTION swap.note() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql
+          AS 'BEGIN INSERT INTO swap.log DEFAULT VALUES; RETURN NULL; END'""");
+    String trigger = "CREATE TRIGGER note AFTER UPDATE ON run.account EXECUTE FUNCTION swap.note()";
+    try {
+      StoreSettings own = settings(SUPERUSER, Style.RELATIVE, TABLE + trigger);
+      assertThatThrownBy(() -> ADAPTER.claim(own, NEEDS)).hasMessageContaining("writes to swap.");
+
+      String setup = TABLE + function("IF amount = 7 THEN PERFORM emit(); END IF;");
+      try (Bank bank = OwnLedger.open(settings(SUPERUSER, Style.CUSTOM, setup))) {
+        server.execute(trigger);
+        assertThat(pay(bank, 6, 7)).containsExactly(COMMITTED, REFUSED);
+        assertThat(bank.put(account(9), "100", "14")).isEqualTo(COMMITTED);
+        assertThat(server.column("TABLE swap.log")).isNotEmpty();
+      }
+    } finally {
+      server.execute("DROP SCHEMA swap CASCADE");
+    }
+  }
+
+  @Test
   void aSuperusersMigrationsStillRun() throws IOException {
     String more =
         """
@@ -166,6 +190,7 @@ class LedgerRoleTest extends OnASharedServer {
         SELECT last_value INTO side.copy FROM invoice;
         COMMENT ON SCHEMA run IS 'the books';
         GRANT USAGE ON SCHEMA run TO postgres;
+        ALTER DEFAULT PRIVILEGES FOR ROLE admin IN SCHEMA run GRANT SELECT ON TABLES TO postgres;
         ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO postgres;""";
     try (Bank bank =
         OwnLedger.open(settings(SUPERUSER, Style.CUSTOM, TABLE + function("") + more))) {

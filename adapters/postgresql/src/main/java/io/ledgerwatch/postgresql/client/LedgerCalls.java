@@ -28,10 +28,22 @@ public record LedgerCalls(SchemaNames layout) {
         AND pg_get_userbyid(proowner) <> current_user
       LIMIT 1""";
 
-  /** Fails a transaction that has written there. It is slow, so it is left out if none can. */
+  /** The triggers on the run's tables that have another role's rights, given the run's schema. */
+  private static final String OTHERS_TRIGGERS =
+      """
+      pg_trigger JOIN pg_proc p ON p.oid = tgfoid JOIN pg_class t ON t.oid = tgrelid
+        WHERE prosecdef AND pg_get_userbyid(proowner) <> current_user
+        AND (pg_get_userbyid(t.relowner) = current_user OR t.relnamespace = to_regnamespace(%s))""";
+
+  /**
+   * Fails a transaction that has written there. It is slow, so it is left out if none can. A
+   * trigger that the setup did not make, such as pg_repack's, may write in its function's schema.
+   */
   private static final String GUARD =
       """
-      FOR stranger IN SELECT (SELECT relnamespace::regnamespace || '.' || relname
+      FOR stranger IN SELECT (SELECT CASE WHEN relnamespace NOT IN
+          (SELECT pronamespace FROM %s AND tgname <> ALL (%s))
+          THEN relnamespace::regnamespace || '.' || relname END
         FROM pg_class WHERE oid = relation AND %s)
         FROM pg_locks WHERE pid = pg_backend_pid() AND mode !~ '^(AccessShare|RowShare|SIRead)'
       LOOP
@@ -87,10 +99,15 @@ public record LedgerCalls(SchemaNames layout) {
   /** The connection must have the ledger's role. */
   void afterSetup(Connection connection) throws SQLException {
     Sql.execute(connection, "DROP FUNCTION " + name("setup") + "(text)");
-    String others = OTHERS.formatted(SchemaNames.literal(SchemaNames.quote(layout.schema())));
+    String schema = SchemaNames.literal(SchemaNames.quote(layout.schema()));
+    String others = OTHERS.formatted(schema);
+    String triggers = OTHERS_TRIGGERS.formatted(schema);
+    String ofSetup =
+        Sql.text(connection, "SELECT ARRAY(SELECT tgname FROM " + triggers + ")::text")
+            .orElseThrow();
     String guard =
         Sql.text(connection, REACHES_OTHERS.formatted(others)).isPresent()
-            ? GUARD.formatted(others)
+            ? GUARD.formatted(triggers, SchemaNames.literal(ofSetup), others)
             : "";
     String traits = "RETURNS boolean SET search_path = " + layout.searchPath();
     SqlTable table = SqlTable.ACCOUNT;

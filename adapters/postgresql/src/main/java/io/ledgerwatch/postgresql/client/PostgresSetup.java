@@ -33,6 +33,7 @@ public record PostgresSetup(SchemaNames layout, Script script) {
    */
   private static final String OF_OTHER_OWNERS =
       "(re)?set (session |local )?(role|session authorization)|comment on (schema|extension)"
+          + "|alter default privileges for (role|user)"
           + "|alter [^,(]*(\\(.*\\))? owner to (\\w+|\"[^\"]+\")$";
 
   /** No function can run these, and they run none of the user's code. */
