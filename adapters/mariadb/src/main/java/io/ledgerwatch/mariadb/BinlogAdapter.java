@@ -190,12 +190,21 @@ abstract class BinlogAdapter implements StoreAdapter {
                 server ->
                     onMember(settings, server, new Grants(plain(settings))::beyondTheRun).stream())
             .findFirst();
-    beyond.ifPresent(
-        grant ->
-            onSchema(
-                settings,
-                (schema, on) -> new SetupLogin(schema.database()).requireMaker(on, grant)));
-    return beyond.isPresent();
+    if (beyond.isEmpty()) {
+      return false;
+    }
+    SetupLogin login = new SetupLogin(plain(settings));
+    onSchema(settings, (schema, on) -> login.requireMaker(on, beyond.get()));
+    for (MariaServer server : MariaServer.all(product, settings)) {
+      onMember(
+          settings,
+          server,
+          on -> {
+            login.requireReplicated(on, server);
+            return true;
+          });
+    }
+    return true;
   }
 
   /** No transaction can undo a setup, so what a faulty one has made is removed. */

@@ -90,7 +90,7 @@ record MariaSetup(Database database, Script script) {
       if (!Sql.text(connection, PLACE).equals(place)) {
         throw script.refusal(command.offset(), staysInside() + ", and on every member");
       }
-      if (command.is("(/\\*!\\d* )?create")) {
+      if (command.is("(/\\*!\\d* )?create(?!( or replace)? temporary)")) {
         new MariaInventory(database).take(keeper);
       }
     }

@@ -32,6 +32,18 @@ record SetupLogin(Database database) {
     }
   }
 
+  /** Refuses if replication would not bring the login to this member. */
+  void requireReplicated(Connection connection, MariaServer member) throws SQLException {
+    Optional<String> setting = Filters.excludingLogins(connection, database.product());
+    if (setting.isPresent()) {
+      throw new IllegalArgumentException(
+          ("store.options.setup: the run would make a login for the setup, which %s may not"
+                  + " replicate, by its %s; use a login that every member has, and whose only right"
+                  + " to change anything is GRANT ALL ON %s.*")
+              .formatted(member.endpoint(), setting.get(), database.quoted()));
+    }
+  }
+
   /** Makes it for this session's host. It is listed first, so that a killed run's is found. */
   Options.Login create(Connection connection) throws SQLException {
     String host = host(connection);

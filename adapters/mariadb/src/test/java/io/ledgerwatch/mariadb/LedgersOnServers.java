@@ -139,6 +139,45 @@ abstract class LedgersOnServers extends ReplicatedServers {
   }
 
   @Test
+  void aReplicaThatKeepsItsOwnLoginsNeedsALoginThatIsConfinedAlready() throws IOException {
+    change("GRANT ALL ON our_run.* TO " + TESTER);
+    StoreSettings plan = withSetup("admin", ACCOUNTS);
+    long before = newest(0);
+    String applier = product.either(" REPLICA", " REPLICA SQL_THREAD");
+    String filter =
+        product.either("SET GLOBAL", "CHANGE REPLICATION FILTER")
+            + " replicate_wild_ignore_table = ";
+    sql(
+        2,
+        "STOP" + applier,
+        filter + product.either("'mysql.%'", "('mysql.%')"),
+        "START" + applier);
+    try {
+      cluster.awaitWell();
+      assertThatThrownBy(() -> adapter.claim(plan, NEEDS))
+          .hasMessageContainingAll("by its replicate_wild_ignore_table", "GRANT ALL ON `our_run`");
+      assertThat(newest(0)).isEqualTo(before);
+      adapter.remove(finished(withSetup("tester", ACCOUNTS)));
+    } finally {
+      sql(2, "STOP" + applier, filter + product.either("''", "()"), "START" + applier);
+    }
+  }
+
+  @Test
+  void aSetupMayMakeATemporaryTableInsideATransaction() throws IOException {
+    String more =
+        """
+        CREATE TABLE draft (id int PRIMARY KEY)// RENAME TABLE draft TO rates//
+        START TRANSACTION// INSERT INTO rates VALUES (1)//
+        CREATE TEMPORARY TABLE scratch (id int PRIMARY KEY)// COMMIT""";
+    StoreSettings plan = finished(withSetup("admin", ACCOUNTS + more));
+
+    assertThat(ask("SELECT id FROM our_run.rates")).containsExactly("1");
+    adapter.remove(plan);
+    assertNothingIsLeft();
+  }
+
+  @Test
   void allThatASetupMadeGoesAndWhatLaterTookItsNamesStays() throws IOException {
     change("GRANT ALL ON our_run.* TO " + TESTER);
     String more =

@@ -98,6 +98,31 @@ class MysqlReplicasTest extends LedgersOnServers {
   }
 
   @Test
+  void noLoginIsSentToAReplicaThatAppliesWithLimitedRights(@TempDir Path dir) throws IOException {
+    Path setup =
+        Files.writeString(
+            dir.resolve("bank.sql"),
+            "CREATE TABLE account (id bigint PRIMARY KEY, balance bigint)");
+    StoreSettings admin = asAdmin("limited", dir).withOptions(Map.of("setup", setup.toString()));
+    sql(0, "CREATE USER applier", "GRANT ALL ON *.* TO applier");
+    newest(2);
+    long before = newest(0);
+    // The cluster would reset its usual channel, if that were stopped for the change.
+    sql(
+        2,
+        "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %d, PRIVILEGE_CHECKS_USER = applier FOR CHANNEL 'idle'"
+            .formatted(cluster.admin(0).endpoint().port()));
+    try {
+      assertThatThrownBy(() -> adapter.claim(admin, NEEDS))
+          .hasMessageContaining("by its PRIVILEGE_CHECKS_USER");
+      assertThat(newest(0)).isEqualTo(before);
+    } finally {
+      sql(2, "RESET REPLICA ALL FOR CHANNEL 'idle'");
+      sql(0, "DROP USER applier");
+    }
+  }
+
+  @Test
   void aSetupFromMysqldumpReachesTheReplicas(@TempDir Path dir) throws IOException {
     String dump =
         """
