@@ -38,6 +38,7 @@ final class Effects {
                 || ofAHistoryReadInTurns(cause, effect)
                 || ofWrongSlots(setting, cause, effect)
                 || ofDamagedSlots(cause, effect)
+                || ofAnAbsentRow(cause, effect)
                 || ofALeftOutWrite(setting, cause, effect)
                 || (reaches(cause, effect) && ofAnUnlistedCopy(setting, cause, effect)));
   }
@@ -161,6 +162,32 @@ final class Effects {
         && effect.exhibit() instanceof Exhibit.Reads read
         && ReadRule.isOfASlot(read.reads())
         && cause.copies().equals(effect.copies());
+  }
+
+  /** A copy that skips the update of a row that it lacks applies only the rest of a transfer. */
+  private static boolean ofAnAbsentRow(Event cause, Event effect) {
+    return (cause.is(Kind.MALFORMED_ROW)
+            || cause.is(Kind.DAMAGED_ROW)
+            || cause.is(Kind.BAD_OPENING))
+        && effect.is(Kind.MISSING_LEG)
+        && !effect.wrongAccounts().isEmpty()
+        && effect.wrongAccounts().stream()
+            .allMatch(
+                account ->
+                    effect.copies().stream().allMatch(copy -> cause.showsNoRow(copy, account)))
+        && mayPrecede(cause, effect);
+  }
+
+  /** Commits that no member has placed share a position, so their copy's own order decides. */
+  private static boolean mayPrecede(Event cause, Event effect) {
+    if (cause.exhibit() instanceof Exhibit.Step first
+        && effect.exhibit() instanceof Exhibit.Step second
+        && first.grain() == Exhibit.Grain.POSITION
+        && first.copy().equals(second.copy())) {
+      return first.changes().stream()
+          .anyMatch(one -> second.changes().stream().anyMatch(other -> one.own() < other.own()));
+    }
+    return reaches(cause, effect);
   }
 
   /**

@@ -353,6 +353,14 @@ record Event(
                     && values(due.account()).contains(due.expected().toString()));
   }
 
+  /** Whether it shows that a copy has no row for an account. */
+  boolean showsNoRow(String copy, long account) {
+    return copies.contains(copy)
+        && views(account)
+            .map(Finding.Account::actual)
+            .anyMatch(rows -> rows.containsKey(copy) && rows.get(copy) == null);
+  }
+
   private Set<Long> errors(long account) {
     return views(account)
         .filter(view -> view.expected() != null)
