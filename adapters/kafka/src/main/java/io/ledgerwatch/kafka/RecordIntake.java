@@ -40,8 +40,10 @@ final class RecordIntake {
       return;
     }
     lane.reached(record.offset());
+    // A reader that restarts goes back over old records, also those from before the run.
+    boolean isNew = !lane.wasJudged(record.offset());
     RowEvent row =
-        parse(record, value -> json.row(lane.table(), value), lane.isInRun()).orElse(null);
+        parse(record, value -> json.row(lane.table(), value), isNew && lane.isInRun()).orElse(null);
     if (row == null) {
       return;
     }
@@ -59,7 +61,10 @@ final class RecordIntake {
     }
     commits.take(
         named == null ? row : row.withKey(named), lane, record.offset(), record.timestamp());
-    if (lane.isInRun() && lane.hasKeys(named != null) && (named == null || named != row.key())) {
+    if (isNew
+        && lane.isInRun()
+        && lane.hasKeys(named != null)
+        && (named == null || named != row.key())) {
       unjudged.accept(Unjudged.KEY, name(record) + " has a key that does not name its row");
     }
   }

@@ -66,6 +66,18 @@ class TopicReaderTest {
   }
 
   @Test
+  void whatCameBeforeTheRunIsNotDoubtedAfterARestart() {
+    topics.send("account-0", "opaque", "junk");
+    topics.send("account-0", "{'id':3}", null);
+    send(0, TRANSFER);
+    read();
+    assertThat(reader.unjudged()).isEmpty();
+    restart();
+    send(TRANSFER, COMMITS);
+    expectSound();
+  }
+
+  @Test
   void theTombstonesOfAnEarlierRunMayComeAgain() {
     send(0, TRANSFER);
     topics.send(
