@@ -103,6 +103,7 @@ A failure was dropped:
 
 Mended since 0.4.0, by harm alone:
 
+- [An online swap failed every transfer of a ledger](repack-stopped-a-ledger.md)
 - [Faults of the harness alone gave an outage by the store](cut-off-leader-blamed-the-store.md)
 - [A new type of the balance column failed a sound topic](kafka-balance-type.md)
 - [Debezium 3.6.0's short count failed a sound topic](kafka-counts-after-a-restart.md)
@@ -198,6 +199,8 @@ A size, a number, a name or an option:
 
 Mended since 0.4.0, by harm alone:
 
+- [A dump with default privileges was refused](dump-with-default-privileges.md)
+- [A deleted row's missing leg got a second entry](missing-leg-of-a-deleted-row.md)
 - [One entry replayed as two](entry-replayed-as-two.md)
 - [Of members restored to different ages, only the oldest were blamed](only-the-oldest-backup-blamed.md)
 - [A brief wrong read hid a damaged row](rot-hidden-by-a-wrong-read.md)
@@ -283,6 +286,7 @@ A size, a number, a name or an option:
 
 Mended since 0.4.0, by harm alone:
 
+- [A setup's login missed one replica and stopped another](setup-login-and-replicas.md)
 - [Throwaway Galera handed a path with an apostrophe to a shell](galera-path-in-a-shell.md)
 - [On MySQL and MariaDB, what a setup had made was dropped by name](mysql-dropped-by-name.md)
 - [On MySQL, `clean` dropped a table that had the user's trigger](mysql-hidden-trigger.md)
@@ -361,6 +365,7 @@ A race, or knowledge that ended with a process:
 
 Mended since 0.4.0, by harm alone:
 
+- [A restarted reader doubted records from before the run](kafka-doubt-from-before-the-run.md)
 - [Two large oplog entries stopped the audit of a shard](mongodb-large-entries-stopped-a-shard.md)
 - [With `audit_delay`, a fault that could never come was accepted](fault-due-in-the-audit-delay.md)
 - [A loss was blamed on compaction when the login could only read](kafka-loss-blamed-on-compaction.md)
@@ -437,6 +442,7 @@ A fixed time, or the wrong clock:
 
 Mended since 0.4.0, by harm alone:
 
+- [A setup waited for its own lock](setup-waited-for-its-own-lock.md)
 - [A run that was killed while it sharded its collection blocked all later ones](mongodb-killed-while-sharding.md)
 - [A run that MySQL refused for a foreign key blocked all later runs](mysql-refusal-kept-the-claim.md)
 - [`collect` refused the parts of one plan from machines of two sizes](parts-from-machines-of-two-sizes.md)

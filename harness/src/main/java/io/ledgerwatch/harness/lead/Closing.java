@@ -109,7 +109,7 @@ final class Closing {
     if (faults.awaited()) {
       forgetLastHeartbeat();
     }
-    if (audit.hasUnjudgedReads(prover.last()) && keeper.facts().clean()) {
+    if (audit.hasUnjudgedReads(prover.last())) {
       // Their history may never come, and the search for why needs a log that is final.
       witnesses.call(logIsClosed());
       return giveUp(audit, searches, forked);

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.RunClock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -52,6 +54,15 @@ class ReadingTest {
         .extracting(Reason::text)
         .containsExactly(
             "Under load, a partition of b answered reads of single rows for 14,999 ms, and a pass needs 15,000.");
+  }
+
+  @Test
+  void aLoadThatWasEndedEarlyOwesAQuarterOfWhatItHad() {
+    RunClock clock =
+        new RunClock(1, Instant.EPOCH, 8000, 0, 8000, 0, 0, List.of(), List.of(), null);
+    Facts ended = Facts.of(Phase.CLOSING, clock);
+    assertThat(new Reading(List.of(swept("a", 2000)), 0, 15_000).doubts(null, ended)).isEmpty();
+    assertThat(new Reading(List.of(swept("a", 1999)), 0, 15_000).doubts(null, ended)).hasSize(1);
   }
 
   @Test
