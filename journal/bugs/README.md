@@ -199,7 +199,6 @@ A size, a number, a name or an option:
 
 Mended since 0.4.0, by harm alone:
 
-- [A dump with default privileges was refused](dump-with-default-privileges.md)
 - [A deleted row's missing leg got a second entry](missing-leg-of-a-deleted-row.md)
 - [One entry replayed as two](entry-replayed-as-two.md)
 - [Of members restored to different ages, only the oldest were blamed](only-the-oldest-backup-blamed.md)
@@ -442,6 +441,7 @@ A fixed time, or the wrong clock:
 
 Mended since 0.4.0, by harm alone:
 
+- [A dump with default privileges was refused](dump-with-default-privileges.md)
 - [A setup waited for its own lock](setup-waited-for-its-own-lock.md)
 - [A run that was killed while it sharded its collection blocked all later ones](mongodb-killed-while-sharding.md)
 - [A run that MySQL refused for a foreign key blocked all later runs](mysql-refusal-kept-the-claim.md)
