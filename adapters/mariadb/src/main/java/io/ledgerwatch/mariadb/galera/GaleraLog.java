@@ -8,6 +8,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.StreamedHistory;
 import io.ledgerwatch.mariadb.binlog.Binlog;
 import io.ledgerwatch.mariadb.binlog.BinlogFeed;
+import io.ledgerwatch.mariadb.binlog.CommitEvents;
 import io.ledgerwatch.mariadb.binlog.CommitOrder;
 import io.ledgerwatch.mariadb.binlog.CommitReader;
 import io.ledgerwatch.mariadb.server.Database;
@@ -190,7 +191,7 @@ public final class GaleraLog implements Binlog {
         server,
         start.file(),
         start.offset(),
-        CommitReader.of(server, connections, database, order));
+        new CommitReader(CommitEvents.forOneFeed(database, connections), order));
   }
 
   /** Only the stream has the time of an event. This one delivers no commit. */

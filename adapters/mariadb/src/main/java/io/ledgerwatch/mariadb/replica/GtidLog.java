@@ -9,6 +9,7 @@ import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.api.kit.StreamedHistory;
 import io.ledgerwatch.mariadb.binlog.Binlog;
 import io.ledgerwatch.mariadb.binlog.BinlogFeed;
+import io.ledgerwatch.mariadb.binlog.CommitEvents;
 import io.ledgerwatch.mariadb.binlog.CommitOrder;
 import io.ledgerwatch.mariadb.binlog.CommitReader;
 import io.ledgerwatch.mariadb.server.Database;
@@ -130,10 +131,7 @@ public final class GtidLog implements Binlog {
             .either(
                 "@@gtid_binlog_state = ''",
                 "gtid_subset(@@global.gtid_executed, @@global.gtid_purged)");
-    if (Sql.text(
-                snapshot,
-                "SELECT 1 FROM dual WHERE concat(@@read_only) NOT IN ('0', 'OFF') AND " + empty)
-            .isPresent()
+    if (Sql.text(snapshot, "SELECT 1 FROM dual WHERE @@read_only AND " + empty).isPresent()
         && ReplicaChannel.all(snapshot, server.product()).stream()
             .noneMatch(ReplicaChannel::applies)) {
       throw new SQLException("its binlog has no commit, so it may be being loaded");
@@ -143,7 +141,7 @@ public final class GtidLog implements Binlog {
 
   @Override
   public Mishaps.@Nullable LocalCommit localCommit(Connection connection, long after) {
-    return notes().firstEditWithoutRows(after).orElse(null);
+    return notes().firstWithoutRows(after, Long.MAX_VALUE).orElse(null);
   }
 
   /** Empty, too, if the member has another commit in that one's place. */
@@ -158,7 +156,7 @@ public final class GtidLog implements Binlog {
   @Override
   public BinlogFeed feed(long after) {
     Beginning now = connections.call(this::beginning);
-    GtidNotes known = notesOf(ServerTokens.process(now.life) + " " + now.seeded);
+    GtidNotes known = notesOf(now.life + " " + now.seeded);
     GroupNumbers group = connections.call(this::group);
     long count = Reign.countThrough(after);
     GtidPlace start =
@@ -177,7 +175,7 @@ public final class GtidLog implements Binlog {
         server,
         start.file(),
         start.offset(),
-        CommitReader.of(server, connections, database, order));
+        new CommitReader(CommitEvents.forOneFeed(database, connections), order));
   }
 
   /** Reads its file up to where a position is, or would be, so that the reigns there are known. */
@@ -200,7 +198,7 @@ public final class GtidLog implements Binlog {
 
   private Beginning beginning(Connection connection) throws SQLException {
     String life = tokens(connection).life();
-    String oldest = Binlog.files(connection).get(0);
+    String oldest = files(connection).get(0);
     GtidSet gone = GtidPlace.startOf(connection, server.product(), oldest).before();
     long start = Reign.end(group(connection).filled(gone).size());
     long listed = GtidPlace.startOf(connection, oldest, "").before().size();
@@ -217,10 +215,7 @@ public final class GtidLog implements Binlog {
             commit -> {
               throw new StoreException(
                   StoreException.Kind.UNAVAILABLE,
-                  "its binlog does not give the rows of commit "
-                      + commit.gtid()
-                      + ": "
-                      + commit.doubt().reason());
+                  "its binlog does not give the rows of commit " + commit.label());
             });
     requireStatementsElsewhere(after, through);
   }
@@ -251,7 +246,7 @@ public final class GtidLog implements Binlog {
 
   /** The start of the last file that has all commits above a count. */
   private Optional<GtidPlace> fileAfter(long count, GroupNumbers group) {
-    List<String> names = new ArrayList<>(connections.call(Binlog::files));
+    List<String> names = new ArrayList<>(connections.call(GtidLog::files));
     Collections.reverse(names);
     return names.stream()
         .map(this::startOf)
@@ -284,5 +279,9 @@ public final class GtidLog implements Binlog {
     return server.options().replication() == ReplicationMode.GROUP
         ? GroupNumbers.of(connection)
         : GroupNumbers.NO_GROUP;
+  }
+
+  private static List<String> files(Connection connection) throws SQLException {
+    return Sql.list(connection, row -> row.getString(1), "SHOW BINARY LOGS");
   }
 }
