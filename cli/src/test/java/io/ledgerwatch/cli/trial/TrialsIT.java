@@ -48,6 +48,7 @@ class TrialsIT {
   }
 
   @Test
+  @Tag("own-cores")
   void theFirstSeedsOfTheCampaignHold() throws Exception {
     List<Trial> trials = LongStream.rangeClosed(1, 12).mapToObj(Draw::trial).toList();
 
