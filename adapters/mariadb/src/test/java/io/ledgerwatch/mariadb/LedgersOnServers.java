@@ -445,6 +445,45 @@ abstract class LedgersOnServers extends ReplicatedServers {
     return plan;
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ADD a bigint FIRST, ADD b text, ADD c bigint", "DROP branch"})
+  void aSetupsRowsAreReadAsTheyWereLogged(String later) throws IOException {
+    assertAnEditIsRead("(branch int, id bigint PRIMARY KEY, balance bigint)", later);
+  }
+
+  @Test
+  void namesInTheBinlogTellColumnsOfOneTypeApart() throws IOException {
+    sql(0, "SET GLOBAL binlog_row_metadata = FULL");
+    try {
+      assertAnEditIsRead(
+          "(id bigint PRIMARY KEY, balance bigint, held bigint DEFAULT 7)",
+          "MODIFY balance bigint AFTER held");
+    } finally {
+      sql(0, "SET GLOBAL binlog_row_metadata = DEFAULT");
+    }
+  }
+
+  /** Changes a balance in a setup's table, alters that, and only then reads the binlog. */
+  void assertAnEditIsRead(String table, String alteration) throws IOException {
+    StoreSettings plan = withSetup("admin", "CREATE TABLE account " + table + ";");
+    adapter.claim(plan, NEEDS);
+    store.close();
+    store = adapter.open(plan);
+    try {
+      sql(0, "INSERT INTO our_run.account (id, balance) VALUES (3, 100)");
+      long before = newest(0);
+      String gtid = sql(0, EDIT.replace("ledgerwatch", "our_run"));
+      sql(
+          0,
+          product.either("SET system_versioning_alter_history = KEEP", "DO 0"),
+          "ALTER TABLE our_run.account " + alteration);
+
+      assertThat(history(0, before)).containsExactly(gtid + " 100 101");
+    } finally {
+      adapter.remove(plan);
+    }
+  }
+
   private StoreSettings withSetup(String user, String setup) throws IOException {
     Path file = Files.writeString(dir.resolve("bank.sql"), setup);
     return as(user).withOptions(Map.of("setup", file.toString()));

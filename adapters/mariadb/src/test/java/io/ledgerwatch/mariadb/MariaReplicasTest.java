@@ -1,18 +1,93 @@
 package io.ledgerwatch.mariadb;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.ledgerwatch.mariadb.cluster.TendedCluster;
 import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MariaReplicasTest extends LedgersOnServers {
   MariaReplicasTest() {
     super(Product.MARIADB, new MariaAdapter());
+  }
+
+  @Test
+  void rowsThatASavepointUndidAreNoChanges() {
+    sql(0, "CREATE TABLE shop.trail (line int) ENGINE = MyISAM");
+    long before = newest(0);
+    String trail = "INSERT INTO shop.trail VALUES (1)";
+    sql(0, "BEGIN", "SAVEPOINT first", EDIT, trail, "ROLLBACK TO first", "COMMIT");
+    String gtid =
+        sql(
+            0,
+            "BEGIN",
+            EDIT,
+            "SAVEPOINT a",
+            EDIT,
+            "SAVEPOINT b",
+            EDIT,
+            trail,
+            "ROLLBACK TO A",
+            "COMMIT");
+
+    assertThat(history(0, before)).containsExactly(gtid + " 100 101");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ", mail text UNIQUE)",
+        ") WITH SYSTEM VERSIONING",
+        ", mail text UNIQUE) WITH SYSTEM VERSIONING",
+        ", s timestamp(6) AS ROW START, e timestamp(6) AS ROW END, PERIOD FOR SYSTEM_TIME (s, e)) WITH SYSTEM VERSIONING"
+      })
+  void hiddenColumnsAndRowsAreNoBalances(String rest) throws IOException {
+    assertAnEditIsRead("(id bigint PRIMARY KEY, balance bigint" + rest, "ADD note int");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "columns of one type that change places are confused in rows that are read later",
+      failsWith = " 100 101")
+  void columnsOfOneTypeThatChangePlacesAreToldApart() throws IOException {
+    assertAnEditIsRead(
+        "(id bigint PRIMARY KEY, balance bigint, held bigint DEFAULT 7)",
+        "MODIFY balance bigint AFTER held");
+  }
+
+  @Test
+  void aBinlogThatIsResetIsReadFromItsNewStart() {
+    String[] reset = {
+      "STOP SLAVE",
+      "SET @state = @@gtid_binlog_state",
+      "RESET MASTER",
+      "SET GLOBAL gtid_binlog_state = @state",
+      "START SLAVE"
+    };
+    long start = newest(2);
+    sql(2, reset);
+    // A feed remembers the place after each thousandth commit.
+    sql(0, EDIT, "SET gtid_seq_no = " + (start / 10_000 / 1000 + 2) * 1000, EDIT, EDIT);
+    assertThat(history(2, start)).hasSize(3);
+    long before = newest(2);
+    sql(
+        2,
+        "SET @id = (SELECT max(id) FROM information_schema.processlist WHERE command = 'Binlog Dump')",
+        "KILL @id");
+    TendedCluster.await("the reset", () -> catchThrowable(() -> sql(2, reset)) == null);
+    String gtid = sql(0, EDIT);
+
+    TendedCluster.await("the history", () -> catchThrowable(() -> history(2, before)) == null);
+    assertThat(history(2, before)).containsExactly(gtid + " 103 104");
   }
 
   @Test

@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.mariadb.cluster.TendedCluster;
+import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.sql.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +60,38 @@ class MysqlReplicasTest extends LedgersOnServers {
       assertThatThrownBy(() -> adapter.claim(settings, NEEDS)).hasMessageContaining(words);
     } finally {
       sql(2, "STOP REPLICA SQL_THREAD", undo, "START REPLICA");
+    }
+  }
+
+  @Test
+  void aSnapshotThatWaitsForASwapOfTablesShowsTheCopiedRows() throws SQLException {
+    Database database = Database.of(product, settings);
+    try (Connection reader = cluster.admin(0).connections(LIMIT).take();
+        Connection tool = cluster.admin(0).connections(LIMIT).take()) {
+      Sql.execute(reader, "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+      database.beginSnapshot(reader);
+      Sql.execute(reader, "ROLLBACK");
+      Sql.execute(tool, "USE ledgerwatch");
+      Sql.execute(tool, "CREATE TABLE next LIKE account");
+      Sql.execute(tool, "LOCK TABLES account WRITE, next WRITE");
+      FutureTask<Optional<String>> count =
+          new FutureTask<>(
+              () -> {
+                database.beginSnapshot(reader);
+                return Sql.text(reader, "SELECT count(balance) FROM ledgerwatch.account");
+              });
+      new Thread(count).start();
+      String waiting =
+          "SELECT 1 FROM information_schema.processlist WHERE state LIKE '%metadata lock'";
+      TendedCluster.await(
+          "the reader",
+          () -> cluster.admin(0).once(LIMIT, on -> Sql.text(on, waiting)).isPresent());
+      Sql.execute(tool, "INSERT INTO next SELECT * FROM account");
+      Sql.execute(tool, "RENAME TABLE account TO former, next TO account");
+      Sql.execute(tool, "DROP TABLE former");
+      Sql.execute(tool, "UNLOCK TABLES");
+
+      assertThat(count).succeedsWithin(LIMIT).isEqualTo(Optional.of("4"));
     }
   }
 

@@ -21,6 +21,8 @@ import io.ledgerwatch.sql.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,6 +133,66 @@ abstract class ReplicatedServers {
     auditTheSourceAlone();
     assertThatThrownBy(() -> history(0, before)).hasMessageContaining(replicated);
     sql(0, "DROP VIEW mysql.balances");
+  }
+
+  @Test
+  void anXaTransactionChangesRowsOnlyWhenItCommits() {
+    long before = newest(1);
+    sql(0, "XA START 'x'", EDIT, "XA END 'x'", "XA PREPARE 'x'", "XA ROLLBACK 'x'");
+    String two = sql(0, "XA START 'x'", EDIT, "XA END 'x'", "XA PREPARE 'x'", "XA COMMIT 'x'");
+    String one = sql(0, "XA START 'x'", EDIT, "XA END 'x'", "XA COMMIT 'x' ONE PHASE");
+
+    assertThat(history(0, before)).containsExactly(two + " 100 101", one + " 101 102");
+    assertThat(history(1, before)).isEqualTo(history(0, before));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DO 0", "FLUSH LOCAL BINARY LOGS"})
+  void aFeedThatBeginsAfterAPrepareFindsItsRows(String between) throws SQLException {
+    long prepared;
+    try (Connection session = cluster.admin(0).connections(LIMIT).take()) {
+      for (String step : List.of("XA START 'y'", EDIT, "XA END 'y'", "XA PREPARE 'y'")) {
+        Sql.execute(session, step);
+      }
+      prepared = newest(0);
+      sql(0, between);
+      Sql.execute(session, "XA COMMIT 'y'");
+    }
+
+    assertThat(history(0, prepared)).containsExactly(sql(0) + " 100 101");
+  }
+
+  @Test
+  void aMinimalImageOfOtherColumnsChangesNoBalance() {
+    long before = newest(0);
+    sql(
+        0,
+        "ALTER TABLE ledgerwatch.account ADD note text",
+        "SET SESSION binlog_row_image = MINIMAL",
+        "UPDATE ledgerwatch.account SET note = 'checked'",
+        "ALTER TABLE ledgerwatch.account DROP note");
+    String gtid = sql(0, EDIT);
+
+    assertThat(history(0, before)).containsExactly(gtid + " 100 101");
+  }
+
+  @Test
+  void aMemberWhoseTablesAreLoadedAnewBeginsALife() {
+    newest(1);
+    String life = store.state("replica-1").join().life();
+    sql(
+        1,
+        "SET sql_log_bin = 0",
+        "SET @was = " + product.either("0", "@@super_read_only"),
+        product.either("DO 0", "SET GLOBAL super_read_only = OFF"),
+        "DO sleep(1.1)",
+        "CREATE TABLE ledgerwatch.loaded LIKE ledgerwatch.marker",
+        "INSERT INTO ledgerwatch.loaded SELECT * FROM ledgerwatch.marker",
+        "DROP TABLE ledgerwatch.marker",
+        "RENAME TABLE ledgerwatch.loaded TO ledgerwatch.marker",
+        product.either("DO 0", "SET GLOBAL super_read_only = @was"));
+
+    assertThat(store.state("replica-1").join().life()).isNotEqualTo(life);
   }
 
   @Test

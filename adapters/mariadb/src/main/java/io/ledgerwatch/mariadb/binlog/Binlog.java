@@ -8,8 +8,10 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.FeedSource;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,5 +54,10 @@ public interface Binlog extends FeedSource, AutoCloseable {
           StoreException.Kind.UNAVAILABLE,
           server.endpoint() + " leads to several nodes in turn, each with a binlog of its own");
     }
+  }
+
+  /** The names of a server's files, oldest first. */
+  static List<String> files(Connection connection) throws SQLException {
+    return Sql.list(connection, row -> row.getString(1), "SHOW BINARY LOGS");
   }
 }

@@ -28,12 +28,6 @@ record BinlogDump(String file, long offset, Events events) implements ClientMess
   /** A server sends each commit as it is made, and waking for each costs more than decoding it. */
   static final Duration GATHER = Duration.ofMillis(5);
 
-  /** A read that takes this long has had to wait for the server. */
-  private static final long WAITED_NANOS = 100_000;
-
-  /** What a reader that is behind gets through between two such reads, which then mean nothing. */
-  private static final int BEHIND_BYTES = 1 << 17;
-
   private static final int COM_BINLOG_DUMP = 0x12;
   private static final byte ERROR = (byte) 0xFF;
 
@@ -84,13 +78,12 @@ record BinlogDump(String file, long offset, Events events) implements ClientMess
       ClientMessage message,
       Consumer<String> redirect)
       throws IOException {
-    for (long bytes = 0; ; ) {
+    Backlog backlog = new Backlog();
+    while (true) {
       long asked = System.nanoTime();
       byte[] packet = reader.readPacket(false);
-      bytes += packet.length;
-      if (System.nanoTime() - asked > WAITED_NANOS) {
-        LockSupport.parkNanos(bytes < BEHIND_BYTES ? GATHER.toNanos() : 0);
-        bytes = 0;
+      if (backlog.isEmptyAfter(packet.length, System.nanoTime() - asked)) {
+        LockSupport.parkNanos(GATHER.toNanos());
       }
       if (packet[0] != 0) {
         throw new IOException(

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One replication connection. Its thread hands commits over to the feed's reader. */
 public final class BinlogFeed implements Feed {
-  private static final Duration SILENCE = Duration.ofSeconds(5);
+  static final Duration SILENCE = Duration.ofSeconds(5);
   private static final int WAIT_MILLIS = 100;
 
   private final MariaServer server;

@@ -1,5 +1,7 @@
 package io.ledgerwatch.mariadb.binlog;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.github.shyiko.mysql.binlog.event.DeleteRowsEventData;
 import com.github.shyiko.mysql.binlog.event.EventData;
 import com.github.shyiko.mysql.binlog.event.QueryEventData;
@@ -13,12 +15,13 @@ import io.ledgerwatch.sql.SqlTable;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -26,36 +29,50 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers what the events of one commit do to the run's tables. */
 public final class CommitEvents {
-  private static final Pattern CONTROL = Pattern.compile("(SAVEPOINT|ROLLBACK TO|XA) ");
-
   /** Text that a commit of rows may have too, as that of {@code CREATE TABLE ... SELECT} does. */
   private static final Pattern DEFINITION = Pattern.compile("(CREATE|DROP|TRUNCATE) ");
 
   private final Database database;
-  private final Function<TableMapEventData, List<String>> presentColumns;
+  private final Shapes shapes;
   private final Map<Long, RowShape> tables = new HashMap<>();
   private final Map<Long, Change> changes = new LinkedHashMap<>();
   private final Writes writes = new Writes();
-  private boolean lacksRows;
+
+  /** What the events do to the other fields. That waits for the end, as they may be undone. */
+  private final Steps<Runnable> steps = new Steps<>();
+
+  private final Set<Doubt> doubts = EnumSet.noneOf(Doubt.class);
   private boolean hasStatements;
   private boolean writesByText;
   private boolean undecoded;
 
-  public CommitEvents(Database database, Function<TableMapEventData, List<String>> presentColumns) {
+  /** Gives the shape of the rows that follow a table's map, if it can be known. */
+  public interface Shapes {
+    Optional<RowShape> of(SqlTable table, TableMapEventData map);
+  }
+
+  /** A table gets a new id when it is altered, and ids are used again after a restart. */
+  private record Mapped(SqlTable table, long id, String types) {}
+
+  public CommitEvents(Database database, Shapes shapes) {
     this.database = database;
-    this.presentColumns = presentColumns;
+    this.shapes = shapes;
   }
 
   /** Gives one for each commit. They ask the server for a table's columns only once. */
-  public static Supplier<CommitEvents> forOneFeed(Database database, Connections connections) {
-    // A table gets a new id when it is altered.
-    Map<Long, List<String>> names = new HashMap<>();
-    Function<TableMapEventData, List<String>> present =
-        map ->
-            names.computeIfAbsent(
-                map.getTableId(),
-                id -> connections.call(on -> RowShape.present(on, database, map.getTable())));
-    return () -> new CommitEvents(database, present);
+  static Supplier<CommitEvents> forOneFeed(Database database, Connections connections) {
+    Map<Mapped, Optional<RowShape>> known = new HashMap<>();
+    Shapes shapes =
+        (table, map) ->
+            known.computeIfAbsent(
+                new Mapped(table, map.getTableId(), new String(map.getColumnTypes(), ISO_8859_1)),
+                any ->
+                    RowShape.of(
+                        database.columns(),
+                        table,
+                        map,
+                        () -> connections.call(on -> Column.all(on, database, map.getTable()))));
+    return () -> new CommitEvents(database, shapes);
   }
 
   void accept(@Nullable EventData data, Predicate<String> opened) {
@@ -66,24 +83,41 @@ public final class CommitEvents {
           .getRows()
           .forEach(row -> add(write.getTableId(), row, write.getIncludedColumns(), false));
     } else if (data instanceof DeleteRowsEventData delete) {
-      writes.deletion();
+      steps.add(writes::deletion);
       delete
           .getRows()
           .forEach(row -> add(delete.getTableId(), row, delete.getIncludedColumns(), true));
     } else if (data instanceof UpdateRowsEventData update) {
+      RowShape shape = tables.get(update.getTableId());
+      if (shape == null || !shape.isAmong(update.getIncludedColumns())) {
+        return; // A minimal image holds every column that was set.
+      }
       for (Map.Entry<Serializable[], Serializable[]> row : update.getRows()) {
         add(update.getTableId(), row.getKey(), update.getIncludedColumnsBeforeUpdate(), true);
         add(update.getTableId(), row.getValue(), update.getIncludedColumns(), false);
       }
     } else if (data instanceof QueryEventData query
-        && opened.test(database.name())
-        && !CONTROL.matcher(query.getSql()).lookingAt()) {
-      LoggedStatement statement = LoggedStatement.of(database, query.getDatabase(), query.getSql());
-      writes.statement(statement);
-      hasStatements = true;
-      writesByText |= !DEFINITION.matcher(query.getSql()).lookingAt();
-      lacksRows |= statement.mayWrite() || !statement.written().isEmpty();
+        && !steps.follow(query.getSql())
+        && opened.test(database.name())) {
+      steps.add(() -> statement(query));
     }
+  }
+
+  /** Takes the commit's end. Only then does it tell what the commit did. */
+  void finish() {
+    steps.kept().forEach(Runnable::run);
+    if (undecoded && !writes.reach().isEmpty()) {
+      doubt(Doubt.UNDECODED);
+    }
+  }
+
+  void doubt(Doubt doubt) {
+    doubts.add(doubt);
+  }
+
+  /** Why its events do not give the changes to the run's tables that it has, or may have. */
+  public Optional<Doubt> doubt() {
+    return doubts.stream().findFirst();
   }
 
   /** Takes a {@code LOAD DATA} that is logged as a statement. */
@@ -108,7 +142,16 @@ public final class CommitEvents {
 
   /** Whether it has, or may have, changes to the run's tables that its events do not give. */
   public boolean lacksRows() {
-    return lacksRows || (undecoded && !writes.reach().isEmpty());
+    return !doubts.isEmpty();
+  }
+
+  /**
+   * Whether another session surely wrote to those tables, and kept the rows out of the binlog. What
+   * the reader itself fails to understand says nothing against the server.
+   */
+  public boolean isEditWithoutRows() {
+    return writes.isEdit()
+        && (doubts.contains(Doubt.STATEMENT) || doubts.contains(Doubt.PARTIAL_ROW));
   }
 
   /**
@@ -136,28 +179,45 @@ public final class CommitEvents {
     return any ? List.copyOf(changes.values()) : List.of();
   }
 
+  private void statement(QueryEventData query) {
+    LoggedStatement statement = LoggedStatement.of(database, query.getDatabase(), query.getSql());
+    writes.statement(statement);
+    hasStatements = true;
+    writesByText |= !DEFINITION.matcher(query.getSql()).lookingAt();
+    if (statement.mayWrite() || !statement.written().isEmpty()) {
+      doubt(Doubt.STATEMENT);
+    }
+  }
+
   private void map(SqlTable table, TableMapEventData map) {
-    writes.rows(table);
-    RowShape.of(database.columns(), table, map, presentColumns)
-        .ifPresentOrElse(columns -> tables.put(map.getTableId(), columns), this::unreadable);
+    steps.add(() -> writes.rows(table));
+    shapes
+        .of(table, map)
+        .ifPresentOrElse(
+            shape -> tables.put(map.getTableId(), shape),
+            () -> steps.add(() -> doubt(Doubt.UNKNOWN_COLUMNS)));
+  }
+
+  private void add(long tableId, Serializable[] image, BitSet included, boolean before) {
+    RowShape shape = tables.get(tableId);
+    if (shape == null || shape.isHistory(image, included)) {
+      return;
+    }
+    Optional<Map.Entry<Long, byte[]>> read = shape.read(image, included);
+    Doubt otherwise = shape.isWithin(included) ? Doubt.UNDECODED : Doubt.PARTIAL_ROW;
+    steps.add(
+        () ->
+            read.ifPresentOrElse(
+                row -> change(row.getKey(), row.getValue(), before), () -> doubt(otherwise)));
   }
 
   /** Keeps a row's first value before, and its last value after. */
-  private void add(long tableId, Serializable[] image, BitSet included, boolean before) {
-    RowShape columns = tables.get(tableId);
-    if (columns == null) {
-      return;
+  private void change(long key, byte[] value, boolean before) {
+    Change first = changes.getOrDefault(key, new Change(key, before ? value : null, null));
+    if (!before && first.after() != null) {
+      // Ids are unique, so the table had another key then, as one that kept its history has.
+      doubt(Doubt.UNKNOWN_COLUMNS);
     }
-    columns
-        .read(image, included)
-        .ifPresentOrElse(
-            row ->
-                changes.merge(
-                    row.getKey(),
-                    before
-                        ? new Change(row.getKey(), row.getValue(), null)
-                        : new Change(row.getKey(), null, row.getValue()),
-                    (first, last) -> new Change(first.key(), first.before(), last.after())),
-            this::unreadable);
+    changes.put(key, new Change(key, first.before(), before ? null : value));
   }
 }

@@ -10,11 +10,19 @@ import com.github.shyiko.mysql.binlog.event.MariadbGtidEventData;
 import com.github.shyiko.mysql.binlog.event.MySqlGtid;
 import com.github.shyiko.mysql.binlog.event.QueryEventData;
 import com.github.shyiko.mysql.binlog.event.RotateEventData;
+import com.github.shyiko.mysql.binlog.event.XAPrepareEventData;
 import com.github.shyiko.mysql.binlog.event.XidEventData;
+import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.sql.Connections;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Finds where commits begin and end in a stream of events. One thread uses it. */
@@ -22,8 +30,23 @@ public final class CommitReader {
   /** The flag of an event that is in no file. A time of 0 says less: a donor's rotation has it. */
   public static final int ARTIFICIAL = 0x20;
 
+  /** The flag of an event that a reader need not know, such as the start of encryption. */
+  private static final int IGNORABLE = 0x80;
+
+  /** The server writes these statements itself, with the transaction's id in one form. */
+  private static final Pattern XA = Pattern.compile("XA (START|END|COMMIT|ROLLBACK) (\\S+).*");
+
   private final Supplier<CommitEvents> gatherers;
+  private final Prepares earlier;
   private final CommitOrder order;
+
+  /** By their ids, the XA transactions that are neither committed nor rolled back yet. */
+  private final Map<String, CommitEvents> prepared = new HashMap<>();
+
+  private String file = "";
+
+  /** The id in the last XA statement. */
+  private String xid = "";
 
   /** Null between commits, and in one that is not needed. */
   private @Nullable Open open;
@@ -49,15 +72,37 @@ public final class CommitReader {
     }
   }
 
-  private record Open(Gtid gtid, CommitEvents events) {}
+  /** Knows the XA transactions that were prepared in commits which a reader has not read. */
+  public interface Prepares {
+    Prepares NONE = (xid, file, offset) -> Map.of();
 
-  public CommitReader(Supplier<CommitEvents> gatherers, CommitOrder order) {
+    /**
+     * Some that are undecided at a place, by their ids. This one is among them, if it is logged.
+     */
+    Map<String, CommitEvents> before(String xid, String file, long offset);
+  }
+
+  private record Open(Gtid gtid, long offset, CommitEvents events) {}
+
+  /** The reader of one feed from a server. */
+  public static CommitReader of(
+      MariaServer server, Connections connections, Database database, CommitOrder order) {
+    Supplier<CommitEvents> gatherers = CommitEvents.forOneFeed(database, connections);
+    return new CommitReader(gatherers, order, new PrepareSearch(server, gatherers));
+  }
+
+  public CommitReader(Supplier<CommitEvents> gatherers, CommitOrder order, Prepares earlier) {
+    this.earlier = earlier;
     this.gatherers = gatherers;
     this.order = order;
   }
 
   CommitOrder order() {
     return order;
+  }
+
+  Map<String, CommitEvents> prepared() {
+    return prepared;
   }
 
   /** Whether the rows of this table id are needed. */
@@ -77,7 +122,8 @@ public final class CommitReader {
       case ROTATE -> {
         open = null; // A crash may have cut the last commit short.
         RotateEventData rotate = event.getData();
-        order.rotated(rotate.getBinlogFilename(), (header.getFlags() & ARTIFICIAL) != 0);
+        file = rotate.getBinlogFilename();
+        order.rotated(file, (header.getFlags() & ARTIFICIAL) != 0);
       }
       case MARIADB_GTID -> {
         MariadbGtidEventData gtid = event.getData();
@@ -90,7 +136,12 @@ public final class CommitReader {
       case GTID -> begin(event.<GtidEventData>getData().getMySqlGtid(), header);
       case GTID_TAGGED -> begin(event.<GtidTaggedEventData>getData().getMySqlGtid(), header);
       case STOP -> order.stopped();
-      case UNKNOWN, ANONYMOUS_GTID, PARTIAL_UPDATE_ROWS_EVENT -> unreadable();
+      case UNKNOWN -> {
+        if ((header.getFlags() & IGNORABLE) == 0) {
+          unreadable();
+        }
+      }
+      case ANONYMOUS_GTID, PARTIAL_UPDATE_ROWS_EVENT -> unreadable();
       case HEARTBEAT, HEARTBEAT_V2 -> {
         return order.idles();
       }
@@ -118,32 +169,78 @@ public final class CommitReader {
   }
 
   private void begin(Gtid gtid, EventHeaderV4 header) {
-    if (open != null && !open.events.writes().reach().isEmpty()) {
-      order.lostTrack();
+    if (open != null) {
+      open.events.finish();
+      if (!open.events.writes().reach().isEmpty()) {
+        order.lostTrack();
+      }
     }
-    open = order.begins(gtid, header.getPosition()) ? new Open(gtid, gatherers.get()) : null;
+    order.madeBy(header.getServerId());
+    long offset = header.getPosition();
+    open = order.begins(gtid, offset) ? new Open(gtid, offset, gatherers.get()) : null;
   }
 
   private List<Commit> within(Open commit, Event event, Predicate<String> opened) {
     EventData data = event.getData();
-    boolean ends =
-        data instanceof XidEventData || event.getHeader().getEventType() == EventType.XA_PREPARE;
+    if (data instanceof XAPrepareEventData prepare && !prepare.isOnePhase()) {
+      // It has a GTID of its own, but its rows change only with that of its XA COMMIT.
+      prepared.put(xid, commit.events);
+      return end(commit, gatherers.get());
+    }
+    if (data instanceof XidEventData || data instanceof XAPrepareEventData) {
+      return end(commit, commit.events);
+    }
     if (data instanceof QueryEventData query) {
-      String sql = query.getSql();
-      if (sql.equals("BEGIN") || sql.startsWith("XA START")) {
-        standalone = false;
-        return List.of();
-      }
-      ends = standalone || sql.equals("COMMIT") || sql.equals("ROLLBACK");
+      return statement(commit, query, opened);
     }
     if (event.getHeader().getEventType() == EventType.EXECUTE_LOAD_QUERY) {
       commit.events.loadsAFile();
     }
-    if (!ends) {
-      commit.events.accept(data, opened);
+    commit.events.accept(data, opened);
+    return List.of();
+  }
+
+  private List<Commit> statement(Open commit, QueryEventData query, Predicate<String> opened) {
+    String sql = query.getSql();
+    Matcher xa = XA.matcher(sql);
+    if (xa.matches()) {
+      xid = xa.group(2);
+      return xa(commit, xa.group(1));
+    }
+    if (sql.equals("BEGIN")) {
+      standalone = false;
       return List.of();
     }
+    if (standalone || sql.equals("COMMIT")) {
+      return end(commit, commit.events);
+    }
+    commit.events.accept(query, opened);
+    return sql.equals("ROLLBACK") ? end(commit, commit.events) : List.of();
+  }
+
+  private List<Commit> xa(Open commit, String command) {
+    standalone = false;
+    if (command.equals("ROLLBACK")) {
+      prepared.remove(xid);
+      return end(commit, gatherers.get());
+    }
+    if (!command.equals("COMMIT")) {
+      return List.of();
+    }
+    if (!prepared.containsKey(xid)) {
+      prepared.putAll(earlier.before(xid, file, commit.offset));
+    }
+    CommitEvents rows = prepared.remove(xid);
+    if (rows == null) {
+      commit.events.doubt(Doubt.UNKNOWN_PREPARE);
+      return end(commit, commit.events);
+    }
+    return end(commit, rows);
+  }
+
+  private List<Commit> end(Open commit, CommitEvents events) {
     open = null;
-    return order.ends(commit.gtid, commit.events);
+    events.finish();
+    return order.ends(commit.gtid, events);
   }
 }

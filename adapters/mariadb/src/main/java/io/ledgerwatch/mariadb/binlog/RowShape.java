@@ -3,14 +3,13 @@ package io.ledgerwatch.mariadb.binlog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.shyiko.mysql.binlog.event.TableMapEventData;
+import com.github.shyiko.mysql.binlog.event.TableMapEventMetadata;
 import com.github.shyiko.mysql.binlog.event.deserialization.ColumnType;
-import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.sql.LedgerNames;
-import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.io.Serializable;
-import java.sql.Connection;
-import java.sql.SQLException;
+import java.sql.Timestamp;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -19,19 +18,26 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where the id and the value are in a table's rows. Someone may have added or moved columns, and a
- * binlog gives their types but not their names.
+ * binlog by default gives their types but not their names.
+ *
+ * @param periodEnd the column that says until when a row was current; -1 if the table keeps no past
  */
-record RowShape(
-    SqlTable table, int id, List<Integer> values, BitSet compressed, Map<Integer, Long> masks) {
-  /** Follows the name of a column that has no sign. No name ends in a space. */
-  private static final String UNSIGNED = " ";
+public record RowShape(
+    SqlTable table,
+    int id,
+    List<Integer> values,
+    int periodEnd,
+    BitSet compressed,
+    Map<Integer, Long> masks) {
+  /** The period of a current row ends in the last second that the server's timestamps have. */
+  private static final Set<Long> LAST_SECONDS = Set.of(0x7FFF_FFFFL, 0xFFFF_FFFFL);
 
   /** A binlog gives every integer with a sign. */
   private static final Map<ColumnType, Long> MASKS =
@@ -51,56 +57,98 @@ record RowShape(
       Set.of(ColumnType.VARCHAR, ColumnType.STRING, ColumnType.BLOB);
 
   /**
-   * Goes by the types, or else by the table as it is now. If that has changed again, several
-   * columns may be the value. Empty if not even the id is known. The types of a setup's table tell
-   * nothing.
+   * Empty if the columns cannot be told. The tables that Ledgerwatch makes are known by their
+   * types, though several columns may then be the value. Those of a setup's table tell nothing
+   * alone.
    */
-  static Optional<RowShape> of(
-      LedgerNames ledger,
-      SqlTable table,
-      TableMapEventData map,
-      Function<TableMapEventData, List<String>> present) {
-    byte[] types = map.getColumnTypes();
+  public static Optional<RowShape> of(
+      LedgerNames ledger, SqlTable table, TableMapEventData map, Supplier<List<Column>> present) {
     List<Integer> ids = fitting(map, NUMBERS, false);
     List<Integer> values = fitting(map, table == SqlTable.ACCOUNT ? NUMBERS : TEXTS, true);
-    boolean own = table == SqlTable.ACCOUNT && ledger.setup().isPresent();
-    Map<Integer, Long> masks = new HashMap<>();
-    if (own || ids.size() != 1 || values.size() != 1) {
-      List<String> columns = present.apply(map);
-      int id = find(columns, ledger.id(table));
-      int value = find(columns, ledger.column(table));
-      if (columns.size() == types.length && id >= 0 && value >= 0) {
-        ids = List.of(id);
-        values = List.of(value);
-        for (int i : List.of(id, value)) {
-          MASKS.forEach(
-              (type, mask) -> {
-                if (columns.get(i).endsWith(UNSIGNED) && type.getCode() == types[i]) {
-                  masks.put(i, mask);
-                }
-              });
-        }
-      } else {
-        ids = own ? List.of() : fitting(map, Set.of(ColumnType.LONGLONG), false);
+    boolean plain = table != SqlTable.ACCOUNT || ledger.setup().isEmpty();
+    boolean mayHavePeriod = fitting(map, Set.of(ColumnType.TIMESTAMP_V2), false).size() > 1;
+    if (!plain || mayHavePeriod || ids.size() != 1 || values.size() != 1) {
+      Optional<RowShape> named = named(ledger, table, map, present.get());
+      if (named.isPresent() || !plain) {
+        return named;
       }
+      ids = fitting(map, Set.of(ColumnType.LONGLONG), false);
     }
-    BitSet compressed = new BitSet();
-    values.forEach(i -> compressed.set(i, TableMaps.uncompressed(types[i]) != types[i]));
-    return ids.size() == 1
-        ? Optional.of(new RowShape(table, ids.get(0), values, compressed, masks))
+    return ids.size() == 1 && !values.isEmpty()
+        ? Optional.of(new RowShape(table, ids.get(0), values, -1, compressed(map), Map.of()))
         : Optional.empty();
   }
 
-  /** The names of a table's columns now, in order. */
-  static List<String> present(Connection connection, Database database, String table)
-      throws SQLException {
-    return Sql.list(
-        connection,
-        row -> row.getString(1),
-        "SELECT concat(column_name, if(column_type LIKE '%unsigned%', ' ', '')) FROM information_schema.columns"
-            + " WHERE table_schema = ? AND table_name = ? ORDER BY ordinal_position",
-        database.name(),
-        table);
+  /** Goes by the binlog's own names, or else by the one way in which today's columns fit it. */
+  private static Optional<RowShape> named(
+      LedgerNames ledger, SqlTable table, TableMapEventData map, List<Column> now) {
+    List<String> names = now.stream().map(Column::name).toList();
+    List<Integer> wanted =
+        new ArrayList<>(List.of(find(names, ledger.id(table)), find(names, ledger.column(table))));
+    if (wanted.contains(-1)) {
+      return Optional.empty();
+    }
+    IntStream.range(0, now.size()).filter(i -> now.get(i).endsPeriod()).forEach(wanted::add);
+    List<List<Integer>> ways =
+        Optional.ofNullable(map.getEventMetadata())
+            .map(TableMapEventMetadata::getColumnNames)
+            .map(logged -> List.of(wanted.stream().map(i -> find(logged, names.get(i))).toList()))
+            .orElseGet(() -> byTypes(map, now, wanted));
+    if (ways.size() != 1 || ways.get(0).subList(0, 2).contains(-1)) {
+      return Optional.empty();
+    }
+    List<Integer> places = ways.get(0);
+    Map<Integer, Long> masks = new HashMap<>();
+    for (int i = 0; i < 2; i++) {
+      int place = places.get(i);
+      if (now.get(wanted.get(i)).unsigned()) {
+        Optional.ofNullable(ColumnType.byCode(map.getColumnTypes()[place] & 0xFF))
+            .map(MASKS::get)
+            .ifPresent(mask -> masks.put(place, mask));
+      }
+    }
+    int periodEnd = places.size() > 2 ? places.get(2) : -1;
+    return Optional.of(
+        new RowShape(
+            table, places.get(0), List.of(places.get(1)), periodEnd, compressed(map), masks));
+  }
+
+  /** Rows with no place for a period were logged before the table began to keep its past. */
+  private static List<List<Integer>> byTypes(
+      TableMapEventData map, List<Column> now, List<Integer> wanted) {
+    ColumnPlaces places =
+        new ColumnPlaces(Column.types(map), now.stream().map(Column::type).toList());
+    List<List<Integer>> ways = places.of(wanted);
+    return ways.isEmpty() ? places.of(wanted.subList(0, 2)) : ways;
+  }
+
+  private static BitSet compressed(TableMapEventData map) {
+    byte[] types = map.getColumnTypes();
+    BitSet compressed = new BitSet();
+    for (int i = 0; i < types.length; i++) {
+      compressed.set(i, TableMaps.uncompressed(types[i]) != types[i]);
+    }
+    return compressed;
+  }
+
+  /** Whether an image with these columns has any of those that matter. */
+  boolean isAmong(BitSet included) {
+    return included.get(id)
+        || values.stream().anyMatch(included::get)
+        || (periodEnd >= 0 && included.get(periodEnd));
+  }
+
+  /** Whether it has both the id and the value. */
+  boolean isWithin(BitSet included) {
+    return included.get(id) && values.stream().allMatch(included::get);
+  }
+
+  /** Whether this is a past row that a system-versioned table keeps, and no plain query shows. */
+  boolean isHistory(Serializable[] row, BitSet included) {
+    return periodEnd >= 0
+        && included.get(periodEnd)
+        && row[included.get(0, periodEnd).cardinality()] instanceof Timestamp end
+        && !LAST_SECONDS.contains(end.toInstant().getEpochSecond());
   }
 
   /**
@@ -108,9 +156,7 @@ record RowShape(
    * leaves an added column null, so of several the value is the only one that is not.
    */
   Optional<Map.Entry<Long, byte[]>> read(Serializable[] row, BitSet included) {
-    if (!included.get(id)
-        || !values.stream().allMatch(included::get)
-        || !(row[included.get(0, id).cardinality()] instanceof Number number)) {
+    if (!isWithin(included) || !(row[included.get(0, id).cardinality()] instanceof Number number)) {
       return Optional.empty();
     }
     IntFunction<@Nullable Serializable> cell = column -> row[included.get(0, column).cardinality()];
@@ -150,7 +196,7 @@ record RowShape(
 
   private static int find(List<String> columns, String name) {
     return IntStream.range(0, columns.size())
-        .filter(i -> columns.get(i).stripTrailing().equalsIgnoreCase(name))
+        .filter(i -> columns.get(i).equalsIgnoreCase(name))
         .findFirst()
         .orElse(-1);
   }

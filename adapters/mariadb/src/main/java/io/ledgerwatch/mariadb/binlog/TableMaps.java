@@ -40,6 +40,7 @@ final class TableMaps extends EventDeserializer {
     try {
       EventData plain = super.deserializeTableMapEventData(new ByteArrayInputStream(event), header);
       map.setColumnNullability(((TableMapEventData) plain).getColumnNullability());
+      map.setEventMetadata(((TableMapEventData) plain).getEventMetadata());
     } catch (IOException | RuntimeException e) {
       map.setColumnTypes(new byte[0]);
       map.setColumnNullability(new BitSet());

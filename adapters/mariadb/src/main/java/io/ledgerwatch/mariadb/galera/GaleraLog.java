@@ -8,7 +8,6 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.StreamedHistory;
 import io.ledgerwatch.mariadb.binlog.Binlog;
 import io.ledgerwatch.mariadb.binlog.BinlogFeed;
-import io.ledgerwatch.mariadb.binlog.CommitEvents;
 import io.ledgerwatch.mariadb.binlog.CommitOrder;
 import io.ledgerwatch.mariadb.binlog.CommitReader;
 import io.ledgerwatch.mariadb.server.Database;
@@ -191,7 +190,7 @@ public final class GaleraLog implements Binlog {
         server,
         start.file(),
         start.offset(),
-        new CommitReader(CommitEvents.forOneFeed(database, connections), order));
+        CommitReader.of(server, connections, database, order));
   }
 
   /** Only the stream has the time of an event. This one delivers no commit. */

@@ -3,6 +3,7 @@ package io.ledgerwatch.mariadb.galera;
 import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.mariadb.binlog.BinlogEvent;
 import io.ledgerwatch.mariadb.binlog.LoggedStatement;
+import io.ledgerwatch.mariadb.binlog.Steps;
 import io.ledgerwatch.mariadb.binlog.Writes;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.sql.Sql;
@@ -134,8 +135,14 @@ final class LocalCommits {
   }
 
   private Writes writes(List<BinlogEvent> commit) {
-    Writes writes = new Writes();
+    Steps<BinlogEvent> steps = new Steps<>();
     for (BinlogEvent event : commit) {
+      if (!event.type().equals("Query") || !steps.follow(event.info())) {
+        steps.add(event);
+      }
+    }
+    Writes writes = new Writes();
+    for (BinlogEvent event : steps.kept()) {
       Matcher text = STATEMENT.matcher(event.info());
       if (event.type().equals("Table_map")) {
         Stream.of(SqlTable.values())

@@ -25,6 +25,7 @@ final class GroupSorter<T> {
   /** The number that was released last, or -1. */
   private long last = -1;
 
+  private boolean waits = true;
   private long waitedNanos;
   private long lookedAt;
 
@@ -35,7 +36,14 @@ final class GroupSorter<T> {
 
   void hold(long number, T commit) {
     lookedAt = held.isEmpty() ? nanoTime.getAsLong() : lookedAt;
+    last = waits ? last : -1;
+    waits = true;
     held.put(number, commit);
+  }
+
+  /** No commit is still to come that belongs before any of those that are held. */
+  void stopWaiting() {
+    waits = false;
   }
 
   void clear() {
@@ -61,7 +69,7 @@ final class GroupSorter<T> {
             ? last
             : Objects.requireNonNullElse(released.intervals(numbers.origin()).floorKey(lowest), 1L);
     long due = released.firstLacking(new Gtid(numbers.origin(), from));
-    if (!held.containsKey(due) && !blockHasEnded(due)) {
+    if (waits && !held.containsKey(due) && !blockHasEnded(due)) {
       return Optional.empty();
     }
     last = held.containsKey(due) ? due : lowest;

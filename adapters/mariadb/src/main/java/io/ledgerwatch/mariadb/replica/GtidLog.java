@@ -9,7 +9,6 @@ import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.api.kit.StreamedHistory;
 import io.ledgerwatch.mariadb.binlog.Binlog;
 import io.ledgerwatch.mariadb.binlog.BinlogFeed;
-import io.ledgerwatch.mariadb.binlog.CommitEvents;
 import io.ledgerwatch.mariadb.binlog.CommitOrder;
 import io.ledgerwatch.mariadb.binlog.CommitReader;
 import io.ledgerwatch.mariadb.server.Database;
@@ -131,7 +130,10 @@ public final class GtidLog implements Binlog {
             .either(
                 "@@gtid_binlog_state = ''",
                 "gtid_subset(@@global.gtid_executed, @@global.gtid_purged)");
-    if (Sql.text(snapshot, "SELECT 1 FROM dual WHERE @@read_only AND " + empty).isPresent()
+    if (Sql.text(
+                snapshot,
+                "SELECT 1 FROM dual WHERE concat(@@read_only) NOT IN ('0', 'OFF') AND " + empty)
+            .isPresent()
         && ReplicaChannel.all(snapshot, server.product()).stream()
             .noneMatch(ReplicaChannel::applies)) {
       throw new SQLException("its binlog has no commit, so it may be being loaded");
@@ -141,7 +143,7 @@ public final class GtidLog implements Binlog {
 
   @Override
   public Mishaps.@Nullable LocalCommit localCommit(Connection connection, long after) {
-    return notes().firstWithoutRows(after, Long.MAX_VALUE).orElse(null);
+    return notes().firstEditWithoutRows(after).orElse(null);
   }
 
   /** Empty, too, if the member has another commit in that one's place. */
@@ -156,7 +158,7 @@ public final class GtidLog implements Binlog {
   @Override
   public BinlogFeed feed(long after) {
     Beginning now = connections.call(this::beginning);
-    GtidNotes known = notesOf(now.life + " " + now.seeded);
+    GtidNotes known = notesOf(ServerTokens.process(now.life) + " " + now.seeded);
     GroupNumbers group = connections.call(this::group);
     long count = Reign.countThrough(after);
     GtidPlace start =
@@ -175,7 +177,7 @@ public final class GtidLog implements Binlog {
         server,
         start.file(),
         start.offset(),
-        new CommitReader(CommitEvents.forOneFeed(database, connections), order));
+        CommitReader.of(server, connections, database, order));
   }
 
   /** Reads its file up to where a position is, or would be, so that the reigns there are known. */
@@ -198,7 +200,7 @@ public final class GtidLog implements Binlog {
 
   private Beginning beginning(Connection connection) throws SQLException {
     String life = tokens(connection).life();
-    String oldest = files(connection).get(0);
+    String oldest = Binlog.files(connection).get(0);
     GtidSet gone = GtidPlace.startOf(connection, server.product(), oldest).before();
     long start = Reign.end(group(connection).filled(gone).size());
     long listed = GtidPlace.startOf(connection, oldest, "").before().size();
@@ -215,7 +217,10 @@ public final class GtidLog implements Binlog {
             commit -> {
               throw new StoreException(
                   StoreException.Kind.UNAVAILABLE,
-                  "its binlog does not give the rows of commit " + commit.label());
+                  "its binlog does not give the rows of commit "
+                      + commit.gtid()
+                      + ": "
+                      + commit.doubt().reason());
             });
     requireStatementsElsewhere(after, through);
   }
@@ -246,7 +251,7 @@ public final class GtidLog implements Binlog {
 
   /** The start of the last file that has all commits above a count. */
   private Optional<GtidPlace> fileAfter(long count, GroupNumbers group) {
-    List<String> names = new ArrayList<>(connections.call(GtidLog::files));
+    List<String> names = new ArrayList<>(connections.call(Binlog::files));
     Collections.reverse(names);
     return names.stream()
         .map(this::startOf)
@@ -279,9 +284,5 @@ public final class GtidLog implements Binlog {
     return server.options().replication() == ReplicationMode.GROUP
         ? GroupNumbers.of(connection)
         : GroupNumbers.NO_GROUP;
-  }
-
-  private static List<String> files(Connection connection) throws SQLException {
-    return Sql.list(connection, row -> row.getString(1), "SHOW BINARY LOGS");
   }
 }

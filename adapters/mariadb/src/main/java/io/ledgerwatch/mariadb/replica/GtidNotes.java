@@ -18,7 +18,7 @@ final class GtidNotes implements GtidOrder.Notes {
   /** By the count before them. */
   private final NavigableMap<Long, GtidPlace> places = new TreeMap<>();
 
-  private final NavigableMap<Long, Gtid> withoutRows = new TreeMap<>();
+  private final NavigableMap<Long, GtidOrder.Unread> withoutRows = new TreeMap<>();
 
   /** The commits with statements for which no other member has answered yet. */
   private final NavigableMap<Long, Gtid> statements = new TreeMap<>();
@@ -42,13 +42,18 @@ final class GtidNotes implements GtidOrder.Notes {
   }
 
   @Override
+  public synchronized void forgetPlaces() {
+    places.clear();
+  }
+
+  @Override
   public void reign(Reign reign) {
     reigns.note(reign);
   }
 
   @Override
-  public synchronized void lacksRows(long position, Gtid gtid) {
-    withoutRows.put(position, gtid);
+  public synchronized void lacksRows(long position, GtidOrder.Unread commit) {
+    withoutRows.put(position, commit);
   }
 
   @Override
@@ -72,9 +77,18 @@ final class GtidNotes implements GtidOrder.Notes {
     return near != null && near.getValue().file().equals(start.file()) ? near.getValue() : start;
   }
 
-  synchronized Optional<Mishaps.LocalCommit> firstWithoutRows(long after, long through) {
+  synchronized Optional<GtidOrder.Unread> firstWithoutRows(long after, long through) {
     return Optional.ofNullable(withoutRows.higherEntry(after))
         .filter(commit -> commit.getKey() <= through)
-        .map(commit -> new Mishaps.LocalCommit(commit.getValue().toString(), commit.getKey() - 1));
+        .map(Map.Entry::getValue);
+  }
+
+  synchronized Optional<Mishaps.LocalCommit> firstEditWithoutRows(long after) {
+    return withoutRows.tailMap(after, false).entrySet().stream()
+        .filter(commit -> commit.getValue().isEdit())
+        .findFirst()
+        .map(
+            commit ->
+                new Mishaps.LocalCommit(commit.getValue().gtid().toString(), commit.getKey() - 1));
   }
 }

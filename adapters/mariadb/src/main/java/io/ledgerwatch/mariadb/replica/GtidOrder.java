@@ -5,6 +5,7 @@ import io.ledgerwatch.mariadb.binlog.CommitEvents;
 import io.ledgerwatch.mariadb.binlog.CommitOrder;
 import io.ledgerwatch.mariadb.binlog.CommitReader.Change;
 import io.ledgerwatch.mariadb.binlog.CommitReader.Commit;
+import io.ledgerwatch.mariadb.binlog.Doubt;
 import io.ledgerwatch.mariadb.binlog.Gtid;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,13 @@ final class GtidOrder implements CommitOrder {
   /** How many of those are still to come in the stream, because they are behind their turn. */
   private long behind;
 
+  /** The commit that an earlier feed saw where this one begins, until this one has seen it too. */
+  private @Nullable Gtid expected;
+
+  /** The server that made the commit being read, and the one that made the group's last. */
+  private long maker;
+
+  private long primary;
   private String file;
   private boolean afterRestart;
   private boolean passingOver;
@@ -37,17 +45,22 @@ final class GtidOrder implements CommitOrder {
 
     void place(GtidPlace place);
 
+    void forgetPlaces();
+
     void reign(Reign reign);
 
     /** A commit that may write to the run's tables, and whose rows the binlog does not give. */
-    void lacksRows(long position, Gtid gtid);
+    void lacksRows(long position, Unread commit);
 
     /** A commit with a statement that a view, trigger or function may have led to those tables. */
     void hasStatements(long position, Gtid gtid);
   }
 
+  /** {@code isEdit} is {@link CommitEvents#isEditWithoutRows}. */
+  record Unread(Gtid gtid, Doubt doubt, boolean isEdit) {}
+
   private record Logged(
-      Gtid gtid, List<Change> changes, boolean lacksRows, boolean hasStatements) {}
+      Gtid gtid, List<Change> changes, @Nullable Unread unread, boolean hasStatements) {}
 
   GtidOrder(GtidPlace start, long after, GroupNumbers group, Notes notes, LongSupplier nanoTime) {
     this.after = after;
@@ -56,6 +69,7 @@ final class GtidOrder implements CommitOrder {
     sorter = new GroupSorter<>(group, nanoTime);
     counted = group.filled(start.before());
     behind = counted.size() - start.before().size();
+    expected = start.first();
     file = start.file();
     afterRestart = start.afterRestart();
   }
@@ -79,6 +93,7 @@ final class GtidOrder implements CommitOrder {
     if (next.equals(file)) {
       return;
     }
+    requireExpected(null);
     GtidPlace start = notes.startOf(next);
     file = next;
     afterRestart |= start.afterRestart();
@@ -102,17 +117,30 @@ final class GtidOrder implements CommitOrder {
   }
 
   @Override
+  public void failed() {
+    if (expected != null) {
+      notes.forgetPlaces();
+    }
+  }
+
+  @Override
+  public void madeBy(long serverId) {
+    maker = serverId;
+  }
+
+  @Override
   public boolean begins(Gtid gtid, long offset) {
+    requireExpected(gtid);
     if (afterRestart && counted.isSkippedBy(gtid)) {
       counted.add(gtid.previous());
       requireNotWanted();
     }
     afterRestart = false;
     if (counted.size() % SPACING == 0 && sorter.size() + behind == 0) {
-      notes.place(new GtidPlace(file, offset, counted.copy(), false));
+      notes.place(new GtidPlace(file, offset, counted.copy(), false, gtid));
     }
     if (!isGroups(gtid) && Reign.end(counted.sizeWith(gtid)) < after) {
-      var unused = count(new Logged(gtid, List.of(), false, false));
+      var unused = count(new Logged(gtid, List.of(), null, false));
       passingOver = true;
       return false;
     }
@@ -128,13 +156,24 @@ final class GtidOrder implements CommitOrder {
         new Logged(
             gtid,
             events.lacksRows() ? List.of() : events.changes(),
-            events.lacksRows(),
+            events
+                .doubt()
+                .map(why -> new Unread(gtid, why, events.isEditWithoutRows()))
+                .orElse(null),
             events.writesByText());
     if (!isGroups(gtid)) {
       return count(commit);
     }
+    List<Commit> ready = new ArrayList<>();
+    if (group.hasBlocks() && maker != primary) {
+      // A new primary writes only when it has applied every commit of the old one.
+      primary = maker;
+      sorter.stopWaiting();
+      ready.addAll(idles());
+    }
     sorter.hold(gtid.number(), commit);
-    return idles();
+    ready.addAll(idles());
+    return List.copyOf(ready);
   }
 
   @Override
@@ -151,8 +190,9 @@ final class GtidOrder implements CommitOrder {
   private List<Commit> count(Logged commit) {
     if (counted.contains(commit.gtid)) {
       // MariaDB can log a GTID twice. The second has no count, so it bars what follows.
-      if (commit.lacksRows || commit.hasStatements || !commit.changes.isEmpty()) {
-        notes.lacksRows(Reign.end(counted.size()) + 1, commit.gtid);
+      if (commit.unread != null || commit.hasStatements || !commit.changes.isEmpty()) {
+        notes.lacksRows(
+            Reign.end(counted.size()) + 1, new Unread(commit.gtid, Doubt.REPEATED_GTID, true));
       }
       return List.of();
     }
@@ -163,14 +203,22 @@ final class GtidOrder implements CommitOrder {
       notes.reign(its);
     }
     long position = its.position(counted.size());
-    if (commit.lacksRows) {
-      notes.lacksRows(position, commit.gtid);
+    if (commit.unread != null) {
+      notes.lacksRows(position, commit.unread);
     } else if (commit.hasStatements) {
       notes.hasStatements(position, commit.gtid);
     }
     return completeThrough(position) <= after
         ? List.of()
         : List.of(new Commit(position, position > after ? commit.changes : List.of()));
+  }
+
+  /** A binlog that is reset uses the names of its files again. */
+  private void requireExpected(@Nullable Gtid found) {
+    if (expected != null && !expected.equals(found)) {
+      throw new StoreException(StoreException.Kind.UNAVAILABLE, file + " was replaced");
+    }
+    expected = null;
   }
 
   private boolean isGroups(Gtid gtid) {

@@ -1,20 +1,24 @@
 package io.ledgerwatch.mariadb.replica;
 
 import io.ledgerwatch.mariadb.binlog.BinlogEvent;
+import io.ledgerwatch.mariadb.binlog.Gtid;
 import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A place in a binlog from which a feed can begin.
  *
  * @param before the commits before it; never changed
  * @param afterRestart whether MariaDB may have applied commits here that it did not log
+ * @param first the commit that begins here; null at the start of a file
  */
-record GtidPlace(String file, long offset, GtidSet before, boolean afterRestart) {
+record GtidPlace(
+    String file, long offset, GtidSet before, boolean afterRestart, @Nullable Gtid first) {
   private static final long FILE_START = 4;
   private static final int HEAD_EVENTS = 4;
 
@@ -41,6 +45,7 @@ record GtidPlace(String file, long offset, GtidSet before, boolean afterRestart)
         file,
         FILE_START,
         GtidSet.parse(listed + "," + more),
-        !BinlogEvent.showRotation(head, file));
+        !BinlogEvent.showRotation(head, file),
+        null);
   }
 }

@@ -9,7 +9,6 @@ import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -18,6 +17,8 @@ public record Database(Product product, String name, LedgerNames columns) implem
   private static final int NO_DATABASE = 1049;
   private static final int NO_TABLE = 1146;
   private static final int SNAPSHOT_TRIES = 3;
+  private static final String SNAPSHOT_NOW =
+      "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY";
 
   /** With the tables that Ledgerwatch makes itself. */
   public Database(Product product, String name) {
@@ -66,17 +67,22 @@ public record Database(Product product, String name, LedgerNames columns) implem
   }
 
   /**
-   * Only a snapshot that is asked for by name waits for the commits in progress. One that a first
-   * read takes may hold a commit and lack an earlier one.
+   * A table that is swapped in after a snapshot was taken, and before it is locked, could look
+   * empty. On MySQL one read therefore locks every table, and then takes the snapshot.
    *
-   * <p>The tables are locked afterwards, and one that was swapped in between could look empty. So
-   * the snapshot counts only if they are those that this session had locked before it.
+   * <p>On MariaDB such a snapshot may hold a commit and lack an earlier one. Only one that is asked
+   * for by name waits for the commits in progress. The tables are locked afterwards, so it counts
+   * only if they are those that this session had locked before it.
    */
   @Override
   public void beginSnapshot(Connection connection) throws SQLException {
     for (int tries = 0; tries < SNAPSHOT_TRIES; tries++) {
-      Sql.execute(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY");
+      Sql.execute(connection, product.either(SNAPSHOT_NOW, "START TRANSACTION READ ONLY"));
       try {
+        if (product == Product.MYSQL) {
+          Sql.execute(connection, "SELECT " + readOfEachTable());
+          return;
+        }
         if (locksTheSameTables(connection)) {
           return;
         }
@@ -86,6 +92,9 @@ public record Database(Product product, String name, LedgerNames columns) implem
         }
         if (isBeingCloned(connection)) {
           break;
+        }
+        if (product == Product.MYSQL) {
+          Sql.execute(connection, SNAPSHOT_NOW); // The read that failed has taken none.
         }
         return;
       }
@@ -123,11 +132,13 @@ public record Database(Product product, String name, LedgerNames columns) implem
         """
         SELECT @locked <=> (@locked := (SELECT group_concat(create_time ORDER BY table_name)
           FROM information_schema.tables WHERE table_schema = ? AND table_name IN (?, 'receipt', 'marker'))), %s"""
-            .formatted(forEachTable(table -> "(SELECT 1 FROM " + name(table) + " LIMIT 1)"));
+            .formatted(readOfEachTable());
     return Sql.text(connection, lock, name, columns.accountTable()).equals(Optional.of("1"));
   }
 
-  private static String forEachTable(Function<SqlTable, String> part) {
-    return Stream.of(SqlTable.values()).map(part).collect(Collectors.joining(", "));
+  private String readOfEachTable() {
+    return Stream.of(SqlTable.values())
+        .map(table -> "(SELECT 1 FROM " + name(table) + " LIMIT 1)")
+        .collect(Collectors.joining(", "));
   }
 }

@@ -10,17 +10,30 @@ import java.util.List;
 
 /** What a server tells of its continuity without its binlog. */
 public final class ServerTokens {
-  /** The life; the term, for which Galera's view or the right to write stands; and the history. */
+  /**
+   * When the process started; the term, for which Galera's view or the right to write stands; and
+   * when the tables of accounts and of markers were made.
+   */
   private static final String STATE =
       """
       SELECT CAST(UNIX_TIMESTAMP() - MAX(IF(variable_name = 'UPTIME', variable_value + 0, 0)) AS SIGNED),
         CONCAT_WS(' ', GROUP_CONCAT(IF(variable_name = 'UPTIME', NULL, variable_value) ORDER BY variable_name), @@read_only),
         COALESCE((SELECT UNIX_TIMESTAMP(create_time) FROM information_schema.tables
+          WHERE table_schema = ? AND table_name = ?), 0),
+        COALESCE((SELECT UNIX_TIMESTAMP(create_time) FROM information_schema.tables
           WHERE table_schema = ? AND table_name = ?), 0)
       FROM %s
       WHERE variable_name IN ('UPTIME', 'WSREP_CLUSTER_STATE_UUID', 'WSREP_CLUSTER_CONF_ID')""";
 
+  /** A server that is loaded from a dump goes back without a restart, and so begins a new life. */
+  private static final String LOADED = " loaded ";
+
   private ServerTokens() {}
+
+  /** The part of a life that changes only with the server's process. */
+  public static String process(String life) {
+    return life.substring(0, life.lastIndexOf(LOADED));
+  }
 
   /** Asks on a connection that is one of {@code all}. */
   public static CopyState of(
@@ -29,7 +42,8 @@ public final class ServerTokens {
     return Sql.list(
             connection,
             row -> {
-              String life = row.getString(1) + " " + all.answerers().last();
+              String life =
+                  row.getString(1) + " " + all.answerers().last() + LOADED + row.getString(4);
               String tail = life + " " + row.getString(2);
               return new CopyState(
                   life,
@@ -42,7 +56,9 @@ public final class ServerTokens {
             },
             STATE.formatted(database.product().statusTable()),
             database.name(),
-            database.label(SqlTable.ACCOUNT))
+            database.label(SqlTable.ACCOUNT),
+            database.name(),
+            database.label(SqlTable.MARKER))
         .get(0);
   }
 }

@@ -26,7 +26,15 @@ class RowShapeTest {
     LedgerNames names = new LedgerNames("wallet", "no", "funds", Optional.of(Path.of("bank.sql")));
 
     Map.Entry<Long, byte[]> row =
-        RowShape.of(names, SqlTable.ACCOUNT, map, any -> List.of("Funds ", "no ", "branch"))
+        RowShape.of(
+                names,
+                SqlTable.ACCOUNT,
+                map,
+                () ->
+                    List.of(
+                        new Column("Funds", "int", true, false),
+                        new Column("no", "smallint", true, false),
+                        new Column("branch", "int null", false, false)))
             .orElseThrow()
             .read(new Serializable[] {-1, -2, 7}, BitSet.valueOf(new long[] {0b111}))
             .orElseThrow();

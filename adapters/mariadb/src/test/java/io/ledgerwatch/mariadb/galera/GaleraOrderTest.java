@@ -17,6 +17,7 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.mariadb.binlog.CommitEvents;
 import io.ledgerwatch.mariadb.binlog.CommitReader;
+import io.ledgerwatch.mariadb.binlog.RowShape;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.testing.KnownIssue;
@@ -257,11 +258,16 @@ class GaleraOrderTest {
 
   private void open(long after, BinlogFile... files) {
     Landmarks.Place start = landmarks.before(files[0], after);
+    Database bank = new Database(Product.MARIADB, "bank");
     Supplier<CommitEvents> gatherers =
-        () -> new CommitEvents(new Database(Product.MARIADB, "bank"), table -> List.of());
+        () ->
+            new CommitEvents(
+                bank, (table, map) -> RowShape.of(bank.columns(), table, map, List::of));
     reader =
         new CommitReader(
-            gatherers, new GaleraOrder(domain, List.of(files), start, after, landmarks, omissions));
+            gatherers,
+            new GaleraOrder(domain, List.of(files), start, after, landmarks, omissions),
+            CommitReader.Prepares.NONE);
     nextFile(start.file(), 0);
   }
 

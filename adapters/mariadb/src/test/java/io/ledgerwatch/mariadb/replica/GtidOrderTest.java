@@ -1,6 +1,7 @@
 package io.ledgerwatch.mariadb.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ledgerwatch.api.StoreException;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,33 @@ class GtidOrderTest {
   }
 
   @Test
+  void primariesThatTakeTurnsKeepTheirOrderHoweverFastTheBinlogIsRead() {
+    open("g:1-10", ONE_PRIMARY);
+    order.madeBy(1);
+    log("g:", 11);
+    order.madeBy(2);
+    log("g:", 1_000_002, 1_000_001);
+    order.madeBy(1);
+    log("g:", 13, 12);
+    idle(3);
+
+    assertThat(names()).containsExactly("g:11", "g:1000001", "g:1000002", "g:12", "g:13");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "GTIDs that are added to gtid_purged in mid-run shift a member's positions",
+      failsWith = "commits are missing before log")
+  void gtidsThatAreOnlyDeclaredPurgedAreNoMissingCommits() {
+    open("a:1-10", GroupNumbers.NO_GROUP);
+    log("a:", 11);
+    assertThatCode(() -> rotate("a:1-11,old:1-3", false)).doesNotThrowAnyException();
+    log("a:", 12);
+
+    assertThat(names()).containsExactly("a:11", "a:12");
+  }
+
+  @Test
   void aFileThatBeginsAmongSwappedCommitsGivesThePositionsOfAWholeStream() {
     open("g:1-10:12", ONE_PRIMARY);
     log("g:", 13);
@@ -122,14 +151,14 @@ class GtidOrderTest {
   }
 
   private void open(String before, GroupNumbers group) {
-    GtidPlace start = new GtidPlace("first", 4, GtidSet.parse(before), false);
+    GtidPlace start = new GtidPlace("first", 4, GtidSet.parse(before), false, null);
     long after = Reign.end(group.filled(start.before()).size());
     order = new GtidOrder(start, after, group, new GtidNotes(heads::get, reigns), nanos::get);
   }
 
   private void rotate(String before, boolean restarted) {
     String file = "log." + heads.size();
-    heads.put(file, new GtidPlace(file, 4, GtidSet.parse(before), restarted));
+    heads.put(file, new GtidPlace(file, 4, GtidSet.parse(before), restarted, null));
     order.rotated(file, restarted);
   }
 
@@ -138,7 +167,10 @@ class GtidOrderTest {
       Gtid gtid = new Gtid(origin, number);
       if (order.begins(gtid, 0)) {
         order
-            .ends(gtid, new CommitEvents(new Database(Product.MYSQL, "bank"), table -> List.of()))
+            .ends(
+                gtid,
+                new CommitEvents(
+                    new Database(Product.MYSQL, "bank"), (table, map) -> Optional.empty()))
             .forEach(commit -> positions.add(commit.position()));
       }
     }

@@ -1,0 +1,100 @@
+package io.ledgerwatch.mariadb.binlog;
+
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.mariadb.binlog.CommitReader.Commit;
+import io.ledgerwatch.mariadb.server.MariaServer;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Finds the rows of an XA transaction that a feed sees committed, but did not see prepared. It
+ * reads the file up to that commit, and then the earlier files, newest first.
+ */
+record PrepareSearch(MariaServer server, Supplier<CommitEvents> gatherers)
+    implements CommitReader.Prepares {
+  private static final long FILE_START = 4;
+
+  @Override
+  public Map<String, CommitEvents> before(String xid, String file, long offset) {
+    Map<String, CommitEvents> found = undecided(file, offset);
+    List<String> files = server.once(BinlogFeed.SILENCE, Binlog::files);
+    for (int i = files.indexOf(file) - 1; i >= 0 && !found.containsKey(xid); i--) {
+      CommitEvents prepared = undecided(files.get(i), Long.MAX_VALUE).get(xid);
+      if (prepared != null) {
+        found.put(xid, prepared);
+      }
+    }
+    return found;
+  }
+
+  /** The transactions that a file prepares before an offset, and has not ended by then. */
+  private Map<String, CommitEvents> undecided(String file, long offset) {
+    Stretch stretch = new Stretch(file, offset);
+    CommitReader reader = new CommitReader(gatherers, stretch, CommitReader.Prepares.NONE);
+    EventDecoder decoder = new EventDecoder(reader);
+    BinlogDump.Events events =
+        event -> {
+          var unused = decoder.accept(event);
+          if (stretch.ended) {
+            throw new IOException("the search has ended");
+          }
+        };
+    try {
+      server.once(
+          BinlogFeed.SILENCE,
+          connection -> {
+            new BinlogDump(file, FILE_START, events).run(connection);
+            return true;
+          });
+    } catch (StoreException e) {
+      if (!stretch.ended) {
+        throw e;
+      }
+    }
+    return reader.prepared();
+  }
+
+  /** Asks for the commits of one file that begin before an offset, and delivers none. */
+  private static final class Stretch implements CommitOrder {
+    private final String file;
+    private final long end;
+    private boolean ended;
+
+    Stretch(String file, long end) {
+      this.file = file;
+      this.end = end;
+    }
+
+    @Override
+    public long delivered() {
+      return 0;
+    }
+
+    @Override
+    public void rotated(String next, boolean madeUp) {
+      ended |= !next.equals(file);
+    }
+
+    @Override
+    public void lostTrack() {}
+
+    @Override
+    public boolean begins(Gtid gtid, long offset) {
+      ended |= offset >= end;
+      return !ended;
+    }
+
+    @Override
+    public List<Commit> ends(Gtid gtid, CommitEvents events) {
+      return List.of();
+    }
+
+    @Override
+    public List<Commit> idles() {
+      ended = true;
+      return List.of();
+    }
+  }
+}
