@@ -68,3 +68,5 @@ own cores. No other test, seed or trial was changed for the queue. A test that w
 With eight lanes on 20 cores, beside other work, the load average reached 700, and nine whole runs failed as on a starved machine. There are now three for every ten cores.
 
 The first seed of the campaign then got 5,692 of the 6,000 transfers that it needs, at a median latency of 180 ms. Its three runs had one session's share of the cores, and so had the simulations, whose idle priority counts only within their own session. That job now has cores of its own, and runs one seed at a time. Its seeds and limits are the same.
+
+The cause is now mended too: the suite writes each job's share to its session's `autogroup`. See [the failure that led to it](bugs/ci-shard-lost-one-commit.md).

@@ -13,6 +13,9 @@ from .durations import is_quick
 from .jobs import JAVA, Job, Needs, class_path
 
 HUNG_SECONDS = 45 * 60
+# Linux divides the cores among sessions by these, and only then by each process's priority.
+# Five steps are a factor of three.
+SESSION_NICENESS = {Needs.SPARE_TIME: 19, Needs.LANES: -5}
 # Enough tests at once to keep the common pool full of seeds.
 SIMULATION_FLAGS = [
     "-XX:+UseParallelGC",
@@ -65,6 +68,9 @@ def execute(job: Job, folder: Path, lanes: int, cores: list[int]) -> Result:
             start_new_session=True,
         )
     running.add(process)
+    # Only root may raise a share, and a kernel that does not group by session has no such file.
+    with contextlib.suppress(OSError):
+        Path(f"/proc/{process.pid}/autogroup").write_text(str(SESSION_NICENESS.get(job.needs, 0)))
     try:
         process.wait(HUNG_SECONDS)
     except subprocess.TimeoutExpired:

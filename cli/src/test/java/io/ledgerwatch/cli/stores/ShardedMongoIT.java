@@ -26,11 +26,13 @@ import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** Two real shards. Each finding is held against their oplogs. */
+/** Two real shards, which make eleven servers. Each finding is held against their oplogs. */
+@Tag("several-runs")
 class ShardedMongoIT {
   private static final String LIGHT = "load.rate=40";
 
@@ -115,6 +117,11 @@ class ShardedMongoIT {
       int struck = members(run, 1).contains(leader) ? 1 : 2;
       List<Long> gone = Objects.requireNonNull(logged.get(leader)).join();
       expectFirstOf(gone, run, struck, violation);
+      // How many it acknowledged alone is chance. The audit reads only what a majority has, so a
+      // single one may as well never have been applied.
+      assertThat(violation.get("kind").asString())
+          .isEqualTo(
+              violation.at("/lost/transfers").asInt() > 1 ? "lost-history" : "missing-commit");
       assertThat(violation.get("summary").asString()).contains("accounts on shard-" + struck + ".");
 
       String router = run.node("router-1").get("address").asString();
@@ -168,6 +175,7 @@ class ShardedMongoIT {
               run.mongoUrl(members.get(0)) + "&directConnection=true", CursorType.TailableAwait);
       JsonNode violation = run.awaitOnlyViolation();
       expectFirstOf(gone, run, 2, violation);
+      assertThat(violation.get("kind").asString()).isEqualTo("lost-history");
       assertThat(violation.get("summary").asString()).contains("The shard shard-2 went back");
     }
   }
@@ -222,7 +230,7 @@ class ShardedMongoIT {
     List<Long> gone = new ArrayList<>(before);
     commits(run.mongoUrl(String.join(",", members(run, shard))), CursorType.NonTailable)
         .forEach(gone::remove);
-    assertThat(violation.get("kind").asString()).isEqualTo("lost-history");
+    assertThat(violation.at("/lost/transfers").asInt()).isBetween(1, gone.size());
     assertThat(violation.get("first_bad_commit").asString())
         .isEqualTo(Collections.min(gone).toString());
   }

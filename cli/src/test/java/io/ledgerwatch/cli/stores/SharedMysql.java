@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A shop's source and replica, of MySQL or MariaDB, on which the visitor is a superuser. */
 final class SharedMysql implements AutoCloseable {
@@ -112,7 +113,9 @@ final class SharedMysql implements AutoCloseable {
               "--events",
               mysql ? "--set-gtid-purged=OFF" : "--triggers",
               "shop");
-      (shop + sql(server, SERVER)).lines().forEach(line -> lines.add(server + ": " + line));
+      // A password's random salt may hold a carriage return, which the client does not escape.
+      Stream.of((shop + sql(server, SERVER)).split("\n", -1))
+          .forEach(line -> lines.add(server + ": " + line));
     }
     return lines;
   }

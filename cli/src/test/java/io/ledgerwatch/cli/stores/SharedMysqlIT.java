@@ -64,7 +64,7 @@ class SharedMysqlIT {
   /** Less the run's database, and its setup's login. */
   private static List<String> others(List<String> dump) {
     return dump.stream()
-        .filter(line -> !line.matches("\\d: (ledgerwatch|.*\tledgerwatch_\\p{XDigit}{16}\t.*)"))
+        .filter(line -> !line.matches("(?s)\\d: (ledgerwatch|.*\tledgerwatch_\\p{XDigit}{16}\t.*)"))
         .toList();
   }
 }
