@@ -87,6 +87,7 @@ public final class Doctor {
             queries.isEmpty() || check("checks", () -> own.queries(queries)),
             checkOn("exact versions", CheckedCopy::numbered, versions::exact),
             checkOn("snapshots", copy -> !copy.kind().oldReads(), reads::snapshots),
+            checkOn("rows", copy -> true, new RowChecks(bank)::rows),
             check("latest reads", reads::latest),
             check("conflicts", writes::conflicts),
             !differences || check("style", writes::differences),

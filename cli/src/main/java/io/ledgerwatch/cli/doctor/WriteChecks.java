@@ -5,11 +5,15 @@ import static io.ledgerwatch.cli.doctor.CheckSteps.slot;
 import static io.ledgerwatch.cli.doctor.ContractBreach.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Transactions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** What a store promises of writes. */
 final class WriteChecks {
@@ -95,7 +99,30 @@ final class WriteChecks {
           winner,
           held);
     }
+    for (int round = 0; round < ROUNDS; round++) {
+      race(slot(420 + round / 2));
+    }
     return "one rival wins a slot, and a late one loses";
+  }
+
+  /** Rivals in calls of their own, which a store that tests first and writes later lets through. */
+  private void race(long slot) {
+    LatestRows read = patient.until(() -> patient.readLatest(slot));
+    List<CompletableFuture<Commits>> calls = new ArrayList<>();
+    for (int i = 0; i < RIVALS; i++) {
+      Transactions rival = new Transactions(1);
+      patient.add(rival, slot, read, 0);
+      rival.end();
+      calls.add(patient.store().commit(rival));
+    }
+    long winners =
+        calls.stream()
+            .filter(
+                call ->
+                    Set.of(Commits.Status.COMMITTED, Commits.Status.COMMITTED_BY)
+                        .contains(patient.once(call).status(0)))
+            .count();
+    require(winners <= 1, "%d calls that raced for %s all committed", winners, Keys.name(slot));
   }
 
   String chains() {

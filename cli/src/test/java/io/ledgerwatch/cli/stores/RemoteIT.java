@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The example adapters in other languages, and a Java one behind the same protocol. */
 class RemoteIT {
@@ -43,6 +45,26 @@ class RemoteIT {
     copy("python");
     edit("value(db, key) == expected for", "key < 2**56 or value(db, key) == expected for");
     ledgerwatch(1, "run", "plan.toml", "--out", "run", "--set", "bank.accounts=20");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "position"]) for key in request["keys"] | "position"]) for key in sorted(request["keys"]) | rows
+          (k, position, b, a)                     | (k, position, b, a[:10])                        | rows
+          (k, position, b, a)                     | (k & ~(2**56 - 2**32), position, b, a)          | rows
+          ORDER BY position",                     | ORDER BY position LIMIT 100",                   | rows
+          key < ? ORDER BY position               | key < min(?, 2 << 56) ORDER BY position         | rows
+          key < :to                               | key < min(:to, 1 << 56)                         | rows
+          outcomes.append(                        | db.commit(); threading.Event().wait(0.5 * (writes[0][0] == 2**56 + 420)); db.execute("BEGIN IMMEDIATE"); outcomes.append( | fencing
+          """)
+  void doctorFindsAnEverydayMistake(String was, String is, String check) throws Exception {
+    copy("python");
+    edit(was, is);
+    assertThat(ledgerwatch(1, "doctor", "plan.toml", "--retention", "0"))
+        .containsPattern("FAILED +" + check);
   }
 
   @Test
