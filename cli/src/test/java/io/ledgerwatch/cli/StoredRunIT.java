@@ -31,6 +31,7 @@ class StoredRunIT {
     Files.createFile(dir.resolve("0.2.0/failed/report.html"));
     unpack("0.2.0-later", Files.createDirectory(dir.resolve("0.2.0-later")));
     unpack("0.3.0", Files.createDirectory(dir.resolve("0.3.0")));
+    unpack("0.4.0", Files.createDirectory(dir.resolve("0.4.0")));
   }
 
   private static void unpack(String release, Path into) throws IOException {
@@ -59,7 +60,11 @@ class StoredRunIT {
     "0.3.0, status passed, 0, passed.txt",
     "0.3.0, status failed, 0, failed.txt",
     "0.3.0, history failed, 0, history.txt",
-    "0.3.0, replay failed/evidence/violation-1.zip, 1, replay.txt"
+    "0.3.0, replay failed/evidence/violation-1.zip, 1, replay.txt",
+    "0.4.0, status passed, 0, passed.txt",
+    "0.4.0, status failed, 0, failed.txt",
+    "0.4.0, history failed, 0, history.txt",
+    "0.4.0, replay failed/evidence/violation-1.zip, 1, replay.txt"
   })
   void printsAllThatTheOldReleasePrinted(String folder, String command, int status, String printed)
       throws Exception {
@@ -68,7 +73,7 @@ class StoredRunIT {
     // That figure always was an upper bound, and is now called one.
     String before =
         Files.readString(dir.resolve(folder).resolve(printed))
-            .replace("went unread was ", "went unread was at most ");
+            .replaceAll("went unread was (?=\\d)", "went unread was at most ");
     assertThat(program.output().lines()).containsSubsequence(before.lines().toList());
   }
 
@@ -79,7 +84,9 @@ class StoredRunIT {
     "0.2.0-later, passed, 0",
     "0.2.0-later, failed, 1",
     "0.3.0, passed, 0",
-    "0.3.0, failed, 1"
+    "0.3.0, failed, 1",
+    "0.4.0, passed, 0",
+    "0.4.0, failed, 1"
   })
   void collectsTheSameVerdictFromTheNodesOwnFiles(String release, String run, int status)
       throws Exception {
