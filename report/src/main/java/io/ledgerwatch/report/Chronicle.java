@@ -64,14 +64,15 @@ public final class Chronicle {
             node, new Story.Bounds(after.toEpochMilli(), before.toEpochMilli())));
   }
 
-  /** The last member that the store had named as its one leader by then. */
-  synchronized @Nullable String leaderAt(Instant at) {
-    return leaders.stream()
-        .filter(lead -> lead.set().isEmpty())
-        .filter(lead -> lead.node() != null && lead.fromMillis() <= at.toEpochMilli())
-        .reduce((earlier, later) -> later)
-        .map(Story.Lead::node)
-        .orElse(null);
+  /** The last member that each set had named as its leader by then. */
+  synchronized Map<String, String> leadersAt(Instant at) {
+    Map<String, String> bySet = new TreeMap<>();
+    for (Story.Lead lead : leaders) {
+      if (lead.node() != null && lead.fromMillis() <= at.toEpochMilli()) {
+        bySet.put(lead.set(), lead.node());
+      }
+    }
+    return bySet;
   }
 
   synchronized void state(RunState state) {

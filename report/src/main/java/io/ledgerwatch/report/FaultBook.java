@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -48,12 +49,12 @@ final class FaultBook {
   }
 
   /** A fault keeps its kind, since who led then is forgotten in time. */
-  void add(AppliedFault fault, @Nullable String storeLeader) {
+  void add(AppliedFault fault, Map<String, String> leadersBySet) {
     AppliedFault before = faults.getOrDefault(fault.number(), fault);
     boolean named = !before.kind().isEmpty() && before.nodes().containsAll(fault.nodes());
     faults.put(
         fault.number(),
-        fault.with(named ? before.kind() : FaultKind.of(fault, storeLeader), null, null, null));
+        fault.with(named ? before.kind() : FaultKind.of(fault, leadersBySet), null, null, null));
     if (faults.size() > MOST_FAULTS) {
       faults.pollFirstEntry();
     }
@@ -101,7 +102,13 @@ final class FaultBook {
               .collect(Collectors.toCollection(TreeSet::new));
       List<AppliedFault> timed =
           faults.values().stream()
-              .map(fault -> timed(fault, longest(OutageBook.during(fault, known, starts))))
+              .map(
+                  fault ->
+                      timed(
+                          fault,
+                          Math.max(
+                              longest(OutageBook.during(fault, known, starts)),
+                              OutageBook.keptGoingBy(fault, known))))
               .toList();
       Collection<List<AppliedFault>> kinds =
           timed.stream()

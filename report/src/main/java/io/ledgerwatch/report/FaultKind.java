@@ -4,19 +4,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Names what makes faults comparable: the action, and the parts that its nodes played. */
 final class FaultKind {
   private static final Set<String> HARNESS = Set.of("worker", "log", "auditor");
+  private static final String LEADER = "-leader";
 
   private FaultKind() {}
 
   /** Such as {@code kill store-leader}, {@code pause 2 member nodes} or {@code kill harness}. */
-  static String of(AppliedFault fault, @Nullable String storeLeader) {
+  static String of(AppliedFault fault, Map<String, String> leadersBySet) {
     Map<String, Long> roles =
         fault.nodes().stream()
-            .map(node -> node.equals(storeLeader) ? "store-leader" : role(node))
+            .map(node -> part(node, leadersBySet))
             .map(role -> HARNESS.contains(role) ? "harness" : role)
             .collect(Collectors.groupingBy(role -> role, TreeMap::new, Collectors.counting()));
     return fault.action()
@@ -30,6 +30,10 @@ final class FaultKind {
             .collect(Collectors.joining(" + "));
   }
 
+  static boolean strikesALeader(AppliedFault fault) {
+    return fault.kind().substring(fault.action().length()).contains(LEADER);
+  }
+
   static boolean sparesTheStore(AppliedFault fault) {
     return fault.nodes().stream().allMatch(FaultKind::isHarness);
   }
@@ -40,6 +44,14 @@ final class FaultKind {
 
   static boolean isWorker(String node) {
     return role(node).equals("worker");
+  }
+
+  /** A store that is not sharded is one set, with no name. */
+  private static String part(String node, Map<String, String> leadersBySet) {
+    if (node.equals(leadersBySet.get(""))) {
+      return "store" + LEADER;
+    }
+    return role(node) + (leadersBySet.containsValue(node) ? LEADER : "");
   }
 
   private static String role(String node) {

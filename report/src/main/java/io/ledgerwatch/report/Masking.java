@@ -2,7 +2,9 @@ package io.ledgerwatch.report;
 
 import io.ledgerwatch.api.kit.KnownSecrets;
 import io.ledgerwatch.audit.Reason;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
@@ -28,10 +30,12 @@ public final class Masking {
           "write_endpoint");
 
   private final UnaryOperator<String> hider;
+  private final UnaryOperator<String> sparing;
 
   /** Masks those that are known now. */
   public Masking(KnownSecrets secrets) {
     hider = secrets.hider();
+    sparing = secrets.sparingHider();
   }
 
   public static Masking ofProcess() {
@@ -47,12 +51,41 @@ public final class Masking {
     return tree(tree, false);
   }
 
+  /** For what an adapter gives to be typed or searched for: a command, a name or a label. */
+  String name(String name) {
+    return sparing.apply(name);
+  }
+
+  Coverage coverage(Coverage known) {
+    return new Coverage(
+        known.ledgerwatch(),
+        known.members().stream().map(this::member).toList(),
+        known.followers().stream()
+            .map(
+                one ->
+                    new Coverage.Follower(
+                        one.copy(), one.fedBy(), one.endpoints().stream().map(sparing).toList()))
+            .toList());
+  }
+
   List<String> texts(List<String> texts) {
     return texts.stream().map(hider).toList();
   }
 
   List<Reason> reasons(List<Reason> reasons) {
     return reasons.stream().map(reason -> new Reason(reason.code(), text(reason.text()))).toList();
+  }
+
+  private Coverage.Member member(Coverage.Member known) {
+    Map<String, String> settings = new LinkedHashMap<>(known.settings());
+    settings.replaceAll((key, value) -> name(value));
+    return new Coverage.Member(
+        known.copy(),
+        known.node(),
+        name(known.endpoint()),
+        known.identity() == null ? null : name(known.identity()),
+        known.release() == null ? null : name(known.release()),
+        settings);
   }
 
   private JsonNode tree(JsonNode tree, boolean free) {

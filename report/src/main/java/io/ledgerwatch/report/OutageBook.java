@@ -161,6 +161,14 @@ final class OutageBook {
         .toList();
   }
 
+  /** If a fault strikes a leader in an outage of the store, the milliseconds that were to come. */
+  static long keptGoingBy(AppliedFault fault, NavigableMap<Long, Outage> all) {
+    return around(all, fault.atMillis(), fault.atMillis() + 1).stream()
+        .filter(outage -> outage.cause() == Outage.Cause.STORE && FaultKind.strikesALeader(fault))
+        .mapToLong(outage -> outage.endMillis() - fault.atMillis())
+        .sum();
+  }
+
   private static long began(Outage outage, NavigableSet<Long> starts) {
     Long fault = starts.floor(outage.atMillis() + Math.min(LEAD_MILLIS, outage.millis() - 1));
     return fault == null ? outage.atMillis() : Math.max(fault, outage.atMillis());

@@ -225,7 +225,7 @@ public final class Reporter {
     faultNumbers.set(fault.number());
     Instant start = state == null ? null : state.loadStartedAt();
     faults.add(
-        fault, start == null ? null : chronicle.leaderAt(start.plusMillis(fault.atMillis())));
+        fault, start == null ? Map.of() : chronicle.leadersAt(start.plusMillis(fault.atMillis())));
   }
 
   /** Takes the nodes that are dead, paused or cut off now. */
@@ -288,15 +288,19 @@ public final class Reporter {
   }
 
   private Report report(List<Reason> reasons, boolean proven, boolean ended) {
+    Masking masking = Masking.ofProcess();
+    LongFunction<String> shownLabel = version -> masking.name(label.apply(version));
     List<Violation> violations =
         findings.isEmpty()
             ? recalled
-            : findings.stream().map(this::violation).sorted(Violation.ORDER).toList();
+            : findings.stream()
+                .map(finding -> violation(finding, masking, shownLabel))
+                .sorted(Violation.ORDER)
+                .toList();
     RunState known = state == null ? NoState.YET : state;
     Counts counts = known.counts();
     FaultBook.Entries entries = faults.entries();
     List<Outage> outages = timed ? entries.outages() : null;
-    Masking masking = Masking.ofProcess();
     return new Report(
         Report.FORMAT,
         recalled.isEmpty() ? RunState.Ending.of(findings, reasons, proven).verdict() : Verdict.FAIL,
@@ -331,7 +335,7 @@ public final class Reporter {
             (Check check) -> known.checkedThrough().getOrDefault(check, 0L)),
         known.reads(),
         masking.texts(known.notChecked()),
-        coverage,
+        masking.coverage(coverage),
         masking.texts(List.copyOf(warnings)),
         Math.max(faultsBefore, faultNumbers.cardinality()),
         faults(),
@@ -342,15 +346,16 @@ public final class Reporter {
         setup
             .objectives()
             .judge(known.loadStartedAt() == null ? null : outages, entries.recovery(), extent),
-        chronicle.story(known.loadStartedAt(), violations, label),
+        chronicle.story(known.loadStartedAt(), violations, shownLabel),
         peaks,
         masking.tree(setup.plan()),
         timeline.samples());
   }
 
-  private Violation violation(Finding finding) {
+  private Violation violation(Finding finding, Masking masking, LongFunction<String> shownLabel) {
     Evidence kept = evidence.getOrDefault(finding.id(), new Evidence(null, List.of()));
-    return Violation.of(finding, kept.path(), kept.lookups(), label);
+    return Violation.of(
+        finding, kept.path(), kept.lookups().stream().map(masking::name).toList(), shownLabel);
   }
 
   private static List<Reason> withViolations(List<Reason> reasons, List<Violation> violations) {

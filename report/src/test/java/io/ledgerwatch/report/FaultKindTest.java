@@ -2,15 +2,11 @@ package io.ledgerwatch.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FaultKindTest {
   @Test
-  @KnownIssue(
-      value = "only an unsharded store's leader is told from its other members",
-      failsWith = "duplicate.*in:\\s+\\[\"kill shard-1\", \"kill shard-1\"]")
   void aShardsLeaderIsToldFromItsStandby() {
     FakeRun run = new FakeRun();
     run.reporter.chronicle().leader("shard-1", "shard-1-2", FakeRun.START);

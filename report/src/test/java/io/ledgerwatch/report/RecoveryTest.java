@@ -244,4 +244,15 @@ class RecoveryTest {
   private void fault(String action, List<String> nodes, long at, Long until) {
     run.reporter.fault(new AppliedFault(++number, action, nodes, at, until, ""));
   }
+
+  @Test
+  void aLeaderThatIsKilledInAnOutageHasTheRestOfIt() {
+    run.reporter.chronicle().leader("", "member-2", FakeRun.START);
+    run.serve(10_000, 10, 2000).stop(9000, STORE).serve(10_000, 10, 2000);
+    fault("pause", List.of("member-1", "member-3"), 10_100, 13_500L);
+    fault("kill", List.of("member-2"), 13_000, 17_000L);
+    assertThat(run.pass().faults())
+        .extracting(AppliedFault::outageMillis)
+        .containsExactly(9000L, 6000L);
+  }
 }

@@ -2,12 +2,18 @@ package io.ledgerwatch.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.kit.KnownSecrets;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ReporterTest {
   private static final Reason INTERRUPTED = new Reason(ReasonCode.INTERRUPTED, "Interrupted.");
@@ -114,5 +120,26 @@ class ReporterTest {
               assertThat(sample.lowestPerSecond()).isEqualTo(10);
               assertThat(sample.drift()).containsEntry("replica-2", -4L);
             });
+  }
+
+  @Test
+  void whatAnAdapterSaysIsMaskedAndItsCommandsStayUsable(@TempDir Path dir) throws IOException {
+    KnownSecrets.ofProcess().watch(Files.writeString(dir.resolve("two"), "Tr0ub-4dor\nquagga"));
+    FakeRun told = new FakeRun();
+    String url = "db://me:Tr0ub-4dor@h";
+    told.reporter.coverage(
+        new Coverage(
+            "",
+            List.of(
+                new Coverage.Member("primary", "member-1", url, url, url, Map.of("source", url))),
+            List.of()));
+    told.reporter.labels(version -> url);
+    told.findings = List.of(FakeRun.finding("one", 7L, "It is torn.", "100"));
+    told.reporter.evidence(
+        "one", "evidence/1.zip", List.of("sql " + url, "quagga db://me:quagga@h/quagga"));
+    Report report = told.second(10).latest;
+
+    assertThat(ReportJson.MAPPER.writeValueAsString(report)).doesNotContain("Tr0ub-4dor");
+    assertThat(report.violations().get(0).lookups()).contains("quagga db://me:[hidden]@h/quagga");
   }
 }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +29,7 @@ public final class KnownSecrets {
   private static final String NAMES =
       "(?i).*(PASSWORD|PASSWD|PASSPHRASE|_PASS|SSHPASS|_PWD|TOKEN|SECRET|(API|ACCESS|SECRET)_KEY)";
 
+  private static final String HIDDEN = "[hidden]";
   private static final KnownSecrets OF_PROCESS = new KnownSecrets(System.getenv());
 
   private final Set<String> files = new HashSet<>();
@@ -74,10 +76,38 @@ public final class KnownSecrets {
     return text -> {
       String hidden = text;
       for (String secret : now) {
-        hidden = hidden.replace(secret, "[hidden]");
+        hidden = hidden.replace(secret, HIDDEN);
       }
       return hidden;
     };
+  }
+
+  /**
+   * The same for names and commands, which must stay usable. An everyday word is hidden there only
+   * where it stands as a password.
+   */
+  public UnaryOperator<String> sparingHider() {
+    List<Pattern> now =
+        spellings().stream()
+            .map(
+                secret ->
+                    isEveryday(secret)
+                        ? "(?<=:)%1$s(?=@)|(?<=(?i:password[= ]|pwd=)| -p)%1$s\\b".formatted(secret)
+                        : Pattern.quote(secret))
+            .map(Pattern::compile)
+            .toList();
+    return text -> {
+      String hidden = text;
+      for (Pattern secret : now) {
+        hidden = secret.matcher(hidden).replaceAll(HIDDEN);
+      }
+      return hidden;
+    };
+  }
+
+  /** As a password, {@code postgres} or {@code 5432} is in many a command by chance. */
+  public static boolean isEveryday(String secret) {
+    return secret.matches("[a-z]{1,16}|\\d{1,8}");
   }
 
   private void learn(String text) {

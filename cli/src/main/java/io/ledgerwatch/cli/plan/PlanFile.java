@@ -169,6 +169,11 @@ public final class PlanFile {
   private UsageException notToml(JacksonException e) {
     int line = e.getLocation() == null ? 1 : Math.max(1, e.getLocation().getLineNr());
     String shown = text.lines().skip(line - 1L).findFirst().orElse("").strip();
+    if (!TypedSecrets.repeatable(shown).equals(shown)) {
+      return new UsageException(
+          "%s:%d: not valid TOML; text needs plain quotes: %.100s"
+              .formatted(name, line, TypedSecrets.repeatable(shown)));
+    }
     if (PASTED.matcher(shown).find()) {
       return new UsageException(
           "%s:%d: not valid TOML; retype its no-break spaces or curly quotes: %.100s"

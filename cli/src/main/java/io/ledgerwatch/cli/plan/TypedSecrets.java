@@ -1,8 +1,10 @@
 package io.ledgerwatch.cli.plan;
 
 import io.ledgerwatch.api.kit.KnownSecrets;
-import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -16,22 +18,38 @@ public final class TypedSecrets {
   /** A value that starts with a dollar sign or a backtick is taken from somewhere else. */
   private static final Pattern TEXT =
       Pattern.compile(
-          "(?i)(password|_pwd|sst[_-]auth)=(?!\"\"|'')[\\\\'\"]*+[^$`%\\s;]|://[^/\\s:@]*:[^/\\s@$`]+@");
+          "(?i)(password|_pwd|sst[_-]auth)=(?!\"\"|''|(?:yes|no|true|false|0|1)(?!\\S))[\\\\'\"]*+[^$`%\\s;]|://[^/\\s:@]*:[^/\\s@$`]+@");
 
   /** The start of a value that is typed out: no variable, command, further option or pipe. */
   private static final String TYPED = "(?!\"\"|'')[\\\\'\"]*+[^-$`%\\s;|&<>)]";
 
-  /** The options by which the stores' own tools take a password. */
+  private static final String GAP = "(?:[ \\t]|\\\\\\n)++";
+
+  /** Some further words of the same command, and the gap after them. */
+  private static final String WORDS =
+      "(?:" + GAP + "(?:\"[^\"]*+\"|'[^']*+'|[^\\s;|&\"'])++){0,20}?" + GAP;
+
+  private static final String MYSQL = "\\b(?:mysql|mariadb)[\\w-]*+";
+
+  /** The ways in which the stores' own tools and statements take a password. */
   private static final Pattern OPTION =
       Pattern.compile(
-          "(?:\\b(?:mysql|mariadb)[\\w-]*(?: +-[^\\s;|&]+(?: +[^-\\s;|&][^\\s;|&]*)?){0,10}? +-p(?!=|\\d{1,5}\\b)"
-              + "|(?:\\bmongo(?:sh|dump|restore|export|import|stat|top)(?: +[^\\s;|&]+){0,20}?|\\bsshpass) +(?:-p|--password) +"
-              + "|\\b(?:etcdctl|curl)(?: +[^\\s;|&]+){0,20}? +(?:-u *|--user[ =]+)['\"]?[\\w.@$-]+:"
-              + "|\\betcdctl(?: +[^\\s;|&]+){0,20}? +--password +)"
-              + TYPED);
-
-  /** As a password, {@code postgres} or {@code 5432} is in a command by chance, and is masked. */
-  private static final Pattern EVERYDAY_WORD = Pattern.compile("[a-z]+|\\d+");
+          Stream.of(
+                  // A user, a host or a service is often called mysql too. It is the client where a
+                  // program stands, or where the client's other options follow.
+                  "(?:^|[\\n;|&('\"]|\\bsudo) *+[\\w/.-]{0,80}?(?<![\\w-])"
+                      + MYSQL
+                      + WORDS
+                      + "-p(?!=)",
+                  MYSQL + "(?=" + WORDS + "(?:-[uhe]|--user))" + WORDS + "-p(?!=|[\\d.:]++(?!\\w))",
+                  "(?:\\bmongo(?:sh|dump|restore|export|import|stat|top)"
+                      + WORDS
+                      + "|\\bsshpass +)-p +",
+                  "\\b(?:etcdctl|curl)" + WORDS + "(?:-u *|--user[ =]+)['\"]?[\\w.@$-]+:",
+                  "\\s--password +",
+                  "(?i:password *=?|identified by) *\\\\?'",
+                  "(?i:authorization: *(?:bearer|basic)) +")
+              .collect(Collectors.joining("|", "(?:", ")" + TYPED)));
 
   private static final String WHY = "would appear in the report; pass it in the environment";
 
@@ -63,11 +81,16 @@ public final class TypedSecrets {
    */
   public static void refuseInCommands(Plan plan, KnownSecrets known) {
     JsonNode tree = plan.toTree();
-    for (String table : List.of("store.commands", "hooks")) {
+    Stream<String> ofFollowers =
+        IntStream.range(0, plan.followers().size()).mapToObj(i -> "followers." + i + ".options");
+    for (String table :
+        Stream.concat(Stream.of("store.commands", "hooks", "store.options"), ofFollowers)
+            .toList()) {
       tree.at("/" + table.replace('.', '/'))
           .forEachEntry(
-              (key, command) -> {
-                if (holdsOne(command.asString(), known)) {
+              (key, value) -> {
+                boolean isCommand = !table.endsWith("options") || key.equals("command");
+                if (isCommand ? holdsOne(value.asString(), known) : key.matches("(?i).*api_?key")) {
                   throw new UsageException(
                       "%s.%s: holds a password, which %s".formatted(table, key, WHY));
                 }
@@ -78,7 +101,7 @@ public final class TypedSecrets {
   private static boolean holdsOne(String command, KnownSecrets known) {
     return OPTION.matcher(command).find()
         || known.spellings().stream()
-            .filter(EVERYDAY_WORD.asMatchPredicate().negate())
+            .filter(secret -> !KnownSecrets.isEveryday(secret))
             .map(secret -> "(?:^|[\\s:='\"]|\\s-\\w)" + Pattern.quote(secret) + "(?![\\w./-])")
             .anyMatch(word -> Pattern.compile(word).matcher(command).find());
   }

@@ -24,6 +24,13 @@ class TypedSecretsTest {
         "etcdctl --user me:Other2 defrag",
         "etcdctl --user me --password Other2 defrag",
         "curl -s -u me:Other2 $1",
+        "mysql -uroot \\\n  -pOther2",
+        "mysqladmin shutdown -pOther2",
+        "true; /usr/bin/mysql -p12345",
+        "docker exec db mysql -e \"STOP REPLICA; DO 1\" -uroot -pOther2",
+        "sql \"CHANGE MASTER TO MASTER_PASSWORD = 'Other2'\"",
+        "python3 tell.py --password Other2",
+        "curl -H 'Authorization: Bearer Other2' $1",
         "any-tool -a Known-1",
         "any-tool -wKnown-1"
       })
@@ -44,6 +51,11 @@ class TypedSecretsTest {
         "mongosh $1 -p \"$PW\" --port 1",
         "curl -u me:$PW http://db:8008/restart",
         "etcdctl --user=\"$LOGIN\" --endpoints db:2379 defrag",
+        "docker run -e MYSQL_ALLOW_EMPTY_PASSWORD=yes mysql",
+        "docker run --name mysql -e A=b -p127.0.0.1:3307:3306 x",
+        "systemctl show mysql -pActiveState",
+        "psql --no-password bank; tool --password \"$(cat '/run/password')\"",
+        "curl -H \"Authorization: Bearer $KEY\" $1",
         "systemctl stop Known-12"
       })
   void oneThatTakesItFromElsewhereRuns(String command) {
@@ -60,8 +72,27 @@ class TypedSecretsTest {
     assertThat(shown.at("/store/kind").asString()).isEqualTo("postgresql");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{command = 'serve --password Other2'}",
+        "{command = 'serve', api_key = 'Other2'}"
+      })
+  void soIsAnAdaptersOption(String options) {
+    Plan past = PlanFile.of("plan", "store.kind = 'remote'\nstore.options = " + options).pastPlan();
+    assertThatThrownBy(() -> TypedSecrets.refuseInCommands(past, known))
+        .hasMessageMatching("store.options.\\w+: holds a password.*");
+  }
+
+  @Test
+  void aLineThatIsNoTomlIsQuotedWithoutItsPassword() {
+    assertThatThrownBy(() -> PlanFile.of("plan", "[store.options]\npassword=Other2").plan())
+        .hasMessageStartingWith("plan:2: not valid TOML")
+        .hasMessageNotContaining("Other2");
+  }
+
   private static Plan withHook(String command) {
-    String toml = "store.kind = 'postgresql'\nhooks.on_violation = '%s'".formatted(command);
+    String toml = "store.kind = 'postgresql'\nhooks.on_violation = '''%s'''".formatted(command);
     return PlanFile.of("plan", toml).pastPlan();
   }
 }
