@@ -7,3 +7,5 @@
 **Fix.** Campaigns of the same seeds are compared as runs are. With different seeds the allowance stays: one or two runs cannot tell a worse store from a harsher draw.
 
 **Test.** `TrendCommandTest.campaignsOfTheSameSeedsGetNoAllowanceForTheirDraws`.
+
+That fix went by the seeds alone, though another plan draws other faults from them. A model that read it again saw that. `theSameSeedsDrawOtherFaultsFromAnotherPlan` shows it.

@@ -2,11 +2,15 @@ package io.ledgerwatch.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.cli.hunt.Charter;
+import io.ledgerwatch.cli.hunt.Seeds;
+import io.ledgerwatch.report.ReportJson;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +41,12 @@ class TrendCommandTest {
   }
 
   @Test
+  void theSameSeedsDrawOtherFaultsFromAnotherPlan() throws IOException {
+    assertThat(trend(ofPlan("a", night(3500)), ofPlan("a", night(10_700)))).isEqualTo(4);
+    assertThat(trend(ofPlan("a", night(3500)), ofPlan("b", night(10_700)))).isZero();
+  }
+
+  @Test
   void badInputIsNamed() throws IOException {
     assertThat(trend(dir.toString())).isEqualTo(2);
     assertThat(trend(campaign("torn", RELEASED))).isEqualTo(2);
@@ -64,5 +74,20 @@ class TrendCommandTest {
     Stream<String> all =
         Stream.concat(Stream.of("trend", "--out=" + dir.resolve("out")), Stream.of(words));
     return Main.commandLine().setErr(new PrintWriter(errors)).execute(all.toArray(String[]::new));
+  }
+
+  private static String ofPlan(String identity, String night) throws IOException {
+    Charter charter =
+        new Charter(
+            Seeds.of("1..1", "1/1"),
+            identity,
+            "etcd",
+            "seed = 1",
+            List.of(),
+            false,
+            Charter.Stage.FINISHED);
+    Files.writeString(
+        Path.of(night, "campaign.json"), ReportJson.MAPPER.writeValueAsString(charter));
+    return night;
   }
 }

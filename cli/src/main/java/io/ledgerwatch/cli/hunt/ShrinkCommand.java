@@ -11,7 +11,6 @@ import io.ledgerwatch.report.Violation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -82,12 +81,7 @@ public final class ShrinkCommand implements Callable<Integer> {
       Plan smallest =
           shrink
               .smallest(
-                  List.of(
-                      Smaller.until(whole, seenAt, report.faults()),
-                      Smaller.until(
-                          whole,
-                          Collections.max(List.of(seenAt, whole.duration())),
-                          report.faults())))
+                  List.of(Smaller.until(whole, seenAt, report.faults()), Smaller.whole(whole)))
               .orElse(null);
       if (smallest == null) {
         System.out.println(

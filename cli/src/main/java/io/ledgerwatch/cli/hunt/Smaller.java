@@ -65,8 +65,17 @@ final class Smaller {
       }
     }
     faults.subList(chained, faults.size()).sort(Comparator.comparing(Plan.Fault::at));
-    return with(
-        plan, Collections.min(List.of(plan.duration(), moment.plus(AFTER))), plan.bank(), faults);
+    Duration duration = Collections.min(List.of(plan.duration(), moment.plus(AFTER)));
+    // Pauses stop the clock of load and not that of faults, so some may have come after its end.
+    for (Plan.Fault fault : faults.subList(chained, faults.size())) {
+      duration = Collections.max(List.of(duration, fault.at()));
+    }
+    return with(plan, duration, plan.bank(), faults);
+  }
+
+  /** All of the plan but its hook. */
+  static Plan whole(Plan plan) {
+    return with(plan, plan.duration(), plan.bank(), plan.faults());
   }
 
   /** Likeliest first: no fault, one or two of the last, then either half, then all but one. */

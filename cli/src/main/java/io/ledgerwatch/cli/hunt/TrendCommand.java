@@ -60,6 +60,7 @@ public final class TrendCommand implements Callable<Integer> {
   private String maxRegression = "20%";
 
   private final Set<Set<Long>> seedSets = new HashSet<>();
+  private final Set<String> plans = new HashSet<>();
 
   @Override
   public Integer call() {
@@ -90,10 +91,11 @@ public final class TrendCommand implements Callable<Integer> {
     return trend.regressed() ? Report.OBJECTIVE_MISSED : 0;
   }
 
-  /** Campaigns of the same seeds have the same faults, so they differ no more than runs do. */
+  /** Campaigns of one plan and the same seeds have the same faults, so they differ as runs do. */
   private List<Trend.Folder> folders() {
     List<Trend.Folder> all = dirs.stream().map(this::read).toList();
-    boolean alike = seedSets.size() == 1 && all.stream().allMatch(Trend.Folder::drawn);
+    boolean alike =
+        seedSets.size() == 1 && plans.size() <= 1 && all.stream().allMatch(Trend.Folder::drawn);
     return all.stream()
         .map(one -> new Trend.Folder(one.name(), one.verdict(), one.drawn() && !alike, one.runs()))
         .toList();
@@ -104,6 +106,7 @@ public final class TrendCommand implements Callable<Integer> {
     CampaignPage page;
     if (CampaignParts.anyIn(List.of(dir))) {
       page = CampaignParts.pageOf(dir);
+      plans.add(Charter.read(dir).identity());
     } else {
       List<String> lacks =
           Results.lastWord(file).filter(word -> !word.equals(Words.name(Verdict.PASS))).stream()

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.hunt;
 
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.view.RunResult;
@@ -26,7 +27,7 @@ record UnlistedRuns(Path dir, List<Long> seeds) {
             .toList());
   }
 
-  /** A violation counts, however the run ended. */
+  /** A violation counts however the run ended, and so does any other result short of a pass. */
   List<RunResult> failures() {
     return seeds.stream().flatMap(seed -> failure(seed).stream()).toList();
   }
@@ -35,8 +36,12 @@ record UnlistedRuns(Path dir, List<Long> seeds) {
     String name = "seed-" + seed;
     try {
       Report report = Report.read(dir.resolve(name));
-      if (report.verdict() == Verdict.FAIL) {
-        return Optional.of(RunResult.of(name, seed, report, false, 0));
+      RunResult result = RunResult.of(name, seed, report, false, 0);
+      boolean ranToItsEnd =
+          report.ended()
+              && report.reasons().stream().noneMatch(why -> why.code() == ReasonCode.INTERRUPTED);
+      if (report.verdict() == Verdict.FAIL || (ranToItsEnd && result.exitStatus() != 0)) {
+        return Optional.of(result);
       }
     } catch (IOException damaged) {
       // Its evidence may be whole.

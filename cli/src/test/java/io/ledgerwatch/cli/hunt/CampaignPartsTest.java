@@ -3,15 +3,22 @@ package io.ledgerwatch.cli.hunt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.trial.CollectCommand;
+import io.ledgerwatch.report.Objectives;
+import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.ReportJson;
+import io.ledgerwatch.report.Reporter;
 import io.ledgerwatch.report.view.RunResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -177,6 +184,23 @@ class CampaignPartsTest {
     Path kept = Files.createDirectory(dir.resolve("kept"));
     Files.copy(out.resolve("results.jsonl"), kept.resolve("results.jsonl"));
     assertThat(List.of(trendOf(out), trendOf(kept))).containsOnly(verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"HISTORY_LOST, 3", "INTERRUPTED, 0"})
+  void aSecondTryHidesNoInconclusiveRunWhoseLineWasLost(ReasonCode why, int status)
+      throws IOException {
+    Path killed = part(PLAN, "2/2", Charter.Stage.UNFINISHED, "pass");
+    Reporter.Setup setup =
+        new Reporter.Setup(
+            PLAN.plan().toTree(), Duration.ofSeconds(9), 1, List.of("primary"), Objectives.NONE);
+    ReportJson.MAPPER.writeValue(
+        Files.createDirectory(killed.resolve("seed-14")).resolve(Report.FILE),
+        new Reporter(setup, InstantSource.system(), List.of())
+            .finish(List.of(new Reason(why, "It ended so."))));
+
+    assertThat(collect(part("1/2", "pass", "pass"), killed, part("2/2", "pass", "pass")))
+        .isEqualTo(status);
   }
 
   @Test

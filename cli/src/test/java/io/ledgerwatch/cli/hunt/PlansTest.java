@@ -165,6 +165,21 @@ class PlansTest {
   }
 
   @Test
+  void recurrencesThatCameInPausesBeyondTheDurationMakeAValidPlan() {
+    Plan recurring =
+        PlanFile.quick()
+            .set("duration=10s")
+            .set("faults=[{at='1s', action='kill', target='log-1', for='1s', every='9s'}]")
+            .plan();
+
+    Plan cut = Smaller.until(recurring, Duration.ofSeconds(30), List.of());
+
+    assertThat(PlanFile.of("smaller", cut.toToml()).plan().faults())
+        .extracting(fault -> fault.at().toSeconds())
+        .containsExactly(1L, 10L, 19L, 28L);
+  }
+
+  @Test
   void aFaultStillFollowsTheOneAboveItInTheFirstTryOfAShrink() {
     Plan plan =
         PlanFile.quick()
