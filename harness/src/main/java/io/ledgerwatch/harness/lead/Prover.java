@@ -137,7 +137,8 @@ final class Prover {
                   .formatted(counts.committed(), verified)));
     }
     long rate = spec.rate() == 0 ? LEAST_RATE_AT_MAX : spec.rate();
-    double needed = Math.max(1, spec.minLoad() * rate * spec.duration().toMillis() / 1000);
+    long millis = Math.max(spec.duration().toMillis(), keeper.facts().clock().loadMillis());
+    double needed = Math.max(1, spec.minLoad() * rate * millis / 1000);
     if (counts.committed() < needed) {
       gaps.add(
           new Reason(

@@ -53,7 +53,7 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
 
   private static final Bank BANK = new Bank(7, 3, 301, 0, 5);
 
-  private final RunSpec spec;
+  final RunSpec spec;
 
   Map<Long, Long> ends = Map.of(STREAM, 100L);
   final Map<String, String> tails = new HashMap<>(Map.of("a", "first", "b", "first"));

@@ -9,14 +9,17 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Ending;
+import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.HistoryCoverage;
 import io.ledgerwatch.harness.facts.Proof;
+import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.sim.Specs;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each test takes one thing away from a close that passes. */
@@ -98,6 +102,18 @@ class ProverTest {
     close.counts = new Counts(80, 20, 0, 0);
     close.verified = 80;
     assertThat(close.finish(1)).contains(Close.PASS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"99, INCONCLUSIVE", "100, PASS"})
+  void aLoadThatWentOnLongerNeedsMore(int committed, Verdict verdict) {
+    long millis = close.spec.duration().toMillis() * 5 / 4;
+    RunClock clock =
+        new RunClock(millis, Instant.EPOCH, millis, 0, millis, 0, 0, List.of(), List.of(), null);
+    close.keeper.learn(Facts.of(Phase.LOAD, clock));
+    close.counts = new Counts(committed, 100 - committed, 0, 0);
+    close.verified = committed;
+    assertThat(close.finish(1).orElseThrow().verdict()).isEqualTo(verdict);
   }
 
   @Test
