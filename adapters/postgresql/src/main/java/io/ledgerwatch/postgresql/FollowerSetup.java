@@ -120,6 +120,10 @@ final class FollowerSetup {
       lack = Optional.of("needs it to apply each commit whole: a subscription, or atomic = true");
     } else if (lack.isEmpty() && !Publication.canPublish(connection, layout)) {
       lack = Optional.of(Publication.NEEDS);
+    } else if (lack.isEmpty()
+        && Publication.mindsGeneratedColumns(connection)
+        && !FileListing.hasKnownTypes(connection, layout)) {
+      lack = Optional.of("needs ids and values that are numbers, text or varchar, from release 18");
     }
     if (is(options.history()) && lack.isPresent()) {
       throw new IllegalArgumentException("to read this follower's history, a run " + lack.get());

@@ -100,6 +100,12 @@ public final class FileListing {
     return all;
   }
 
+  /** Whether the tables' ids and values have types that can be read from the raw WAL. */
+  public static boolean hasKnownTypes(Connection connection, SchemaNames layout)
+      throws SQLException {
+    return now(connection, layout).files.stream().allMatch(file -> file.layout.knowsTypes());
+  }
+
   static FileListing now(Connection connection, SchemaNames layout) throws SQLException {
     Object[] names =
         Stream.of(SqlTable.values())

@@ -3,6 +3,9 @@ package io.ledgerwatch.postgresql.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.sql.SqlTable;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 
 /**
@@ -17,6 +20,8 @@ import java.nio.ByteBuffer;
 final class RowLayout {
   /** A piece of a value: the value's id, the piece's number, and its bytes. */
   static final RowLayout TOAST = new RowLayout("4.4.int4out.id/4.4/-1.4.byteaout.value");
+
+  private static final String KNOWN = "(int[248]|float[48]|numeric_|text|varchar)out|ascii";
 
   /** The place of a column that is NULL. */
   private static final int NULL = -1;
@@ -51,6 +56,11 @@ final class RowLayout {
       id = fields[3].equals("id") ? i : id;
       value = fields[3].equals("value") ? i : value;
     }
+  }
+
+  /** Whether it can print the id and the value. */
+  boolean knowsTypes() {
+    return id >= 0 && value >= 0 && types[id].matches(KNOWN) && types[value].matches(KNOWN);
   }
 
   int idAt(ByteBuffer record, int row) throws NotPlain {
@@ -91,6 +101,14 @@ final class RowLayout {
       case "int2out" -> SqlTable.value(Short.toString(record.getShort(at)));
       case "int4out" -> SqlTable.value(Integer.toString(record.getInt(at)));
       case "int8out" -> SqlTable.value(Long.toString(record.getLong(at)));
+      case "float4out" -> {
+        float number = record.getFloat(at);
+        yield SqlTable.value(shortest(Math.nextDown(number), number, Math.nextUp(number)));
+      }
+      case "float8out" -> {
+        double number = record.getDouble(at);
+        yield SqlTable.value(shortest(Math.nextDown(number), number, Math.nextUp(number)));
+      }
       case "numeric_out", "textout", "varcharout", "ascii" ->
           text(type, Varlena.inside(record, at));
       default -> throw unknown(type);
@@ -104,6 +122,22 @@ final class RowLayout {
       case "ascii" -> ascii(data);
       default -> throw unknown(type);
     };
+  }
+
+  /** As the server prints a float: the fewest digits that are nearer to it than to a neighbour. */
+  private static String shortest(double below, double number, double above) {
+    if (!Double.isFinite(below) || !Double.isFinite(above)) {
+      return Double.toString(number);
+    }
+    BigDecimal exact = new BigDecimal(number);
+    for (int digits = 1; ; digits++) {
+      BigDecimal rounded = exact.round(new MathContext(digits, RoundingMode.HALF_EVEN));
+      BigDecimal twiceAsFar = rounded.add(rounded.subtract(exact));
+      if (twiceAsFar.compareTo(new BigDecimal(below)) > 0
+          && twiceAsFar.compareTo(new BigDecimal(above)) < 0) {
+        return rounded.toPlainString();
+      }
+    }
   }
 
   /** Only ASCII is the same in every encoding. */
