@@ -64,8 +64,15 @@ final class CommitRoute implements AutoCloseable {
     this.style = style;
     commitSeats = members.servers().stream().map(one -> new Seats(one, connections(one))).toList();
     commits = new Writers(options.inFlight(), this::moreWriters, MAX_WAIT);
-    if (via != Via.POOLER) {
-      members.watchDeposed(member -> commitSeats.get(member).giveUp());
+    members.watchDeposed(this::leave);
+  }
+
+  /** A pooler may go on leading to a deposed member for a while. */
+  private void leave(int deposed) {
+    commitSeats.get(deposed).giveUp();
+    int primary = lastPrimary.get();
+    if (via == Via.POOLER && primary != deposed) {
+      commitSeats.get(primary).giveUpOneAstray();
     }
   }
 

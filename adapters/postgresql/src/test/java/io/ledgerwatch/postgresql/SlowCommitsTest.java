@@ -17,6 +17,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.MethodOrderer;
@@ -79,5 +80,19 @@ class SlowCommitsTest extends OnASharedServer {
       batch.end();
     }
     return batch;
+  }
+
+  /** The member that the last test has promoted is the primary, and the pooler has yet to turn. */
+  @Test
+  @Order(3)
+  void soIsOneThatAWriteEndpointLeadsThere() {
+    StoreSettings settings = server.settings("deposed");
+    Map<String, String> through = Map.of("write_endpoint", settings.endpoints().get(0));
+    try (Bank bank = new Bank(ADAPTER.open(settings.withOptions(through)))) {
+      long sentAt = System.nanoTime();
+
+      assertThat(bank.put(OwnLedger.account(9), null, "1")).isEqualTo(UNKNOWN);
+      assertThat(Duration.ofNanos(System.nanoTime() - sentAt)).isLessThan(PostgresServer.USUAL);
+    }
   }
 }

@@ -48,7 +48,7 @@ public final class Seats {
 
   /** The start of a statement, which tells its backend where a pooler gives out made-up ids. */
   public static String tag(Connection connection) throws SQLException {
-    return "/*" + connection.unwrap(PGConnection.class).getBackendPID() + "*/";
+    return "/*" + backend(connection) + "*/";
   }
 
   /** Fails before anything is sent if abandoned backends leave none of these seats free. */
@@ -72,12 +72,41 @@ public final class Seats {
         });
   }
 
+  /**
+   * If all calls hang, fails the latest, unless the server is at work on it. Its thread then tries
+   * whether a pooler leads here yet. To fail them all would pile backends up wherever they went.
+   */
+  public void giveUpOneAstray() {
+    waiting.entrySet().stream()
+        .max(Map.Entry.comparingByValue())
+        .filter(call -> System.nanoTime() - call.getValue() > LAST_WORD.toNanos())
+        .filter(call -> isAstray(call.getKey()) && waiting.remove(call.getKey(), call.getValue()))
+        .ifPresent(call -> Connections.abort(call.getKey()));
+  }
+
+  private boolean isAstray(Connection connection) {
+    try {
+      return busy(new int[] {backend(connection)}).isEmpty();
+    } catch (SQLException | StoreException unknown) {
+      return false;
+    }
+  }
+
+  private List<Integer> busy(int[] backends) {
+    return server.call(
+        PostgresServer.QUICK, on -> Sql.list(on, row -> row.getInt(1), STILL_BUSY, backends));
+  }
+
+  private static int backend(Connection connection) throws SQLException {
+    return connection.unwrap(PGConnection.class).getBackendPID();
+  }
+
   public void close() {
     connections.close();
   }
 
   private boolean watched(Connection connection, PostgresServer.Step step) throws SQLException {
-    int backend = connection.unwrap(PGConnection.class).getBackendPID();
+    int backend = backend(connection);
     waiting.put(connection, System.nanoTime());
     try {
       step.on(connection);
@@ -99,9 +128,7 @@ public final class Seats {
       return;
     }
     try {
-      List<Integer> busy =
-          server.call(
-              PostgresServer.QUICK, on -> Sql.list(on, row -> row.getInt(1), STILL_BUSY, asked));
+      List<Integer> busy = busy(asked);
       for (int backend : asked) {
         if (!busy.contains(backend)) {
           forget(backend);
