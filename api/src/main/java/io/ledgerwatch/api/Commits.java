@@ -28,12 +28,14 @@ public final class Commits {
   private final long[] versions;
   private final short[] members;
   private final long[] heardAt;
+  private final boolean[] confined;
 
   public Commits(int transactions) {
     statuses = new Status[transactions];
     versions = new long[transactions];
     members = new short[transactions];
     heardAt = new long[transactions];
+    confined = new boolean[transactions];
     Arrays.fill(members, (short) NO_MEMBER);
     Arrays.fill(statuses, Status.UNKNOWN);
   }
@@ -74,6 +76,18 @@ public final class Commits {
   /** When a transaction's answer came, if the adapter has said. */
   public OptionalLong heardAt(int transaction) {
     return heardAt[transaction] == 0 ? OptionalLong.empty() : OptionalLong.of(heardAt[transaction]);
+  }
+
+  /**
+   * Optional. Says that a transaction was refused because the adapter keeps a user's ledger from
+   * writing outside the run. The store was working, so that is no outage of its.
+   */
+  public void confined(int transaction) {
+    confined[transaction] = true;
+  }
+
+  public boolean wasConfined(int transaction) {
+    return confined[transaction];
   }
 
   public void set(int transaction, Status status, long version) {

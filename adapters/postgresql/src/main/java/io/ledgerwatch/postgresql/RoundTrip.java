@@ -11,6 +11,7 @@ import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.PostgresSetup;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.client.Seats;
 import io.ledgerwatch.postgresql.client.Write;
@@ -154,6 +155,9 @@ final class RoundTrip {
       }
       if (!conflict) {
         throw e;
+      }
+      if (state.equals(PostgresSetup.DENIED) && layout.columns().setup().isPresent()) {
+        answers.confined(transactions.get(0));
       }
     }
   }

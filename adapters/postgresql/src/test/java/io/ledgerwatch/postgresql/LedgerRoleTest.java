@@ -11,8 +11,10 @@ import static io.ledgerwatch.postgresql.TestCluster.NEEDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
+import io.ledgerwatch.api.Transactions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.SQLException;
@@ -174,6 +176,64 @@ class LedgerRoleTest extends OnASharedServer {
       }
     } finally {
       server.execute("DROP SCHEMA swap CASCADE");
+    }
+  }
+
+  @Test
+  void aTriggerThatIsAddedLaterWritesInAnotherSchemaToo() throws Exception {
+    server.execute(
+        """
+        CREATE SCHEMA audit CREATE TABLE trail (n serial);
+        CREATE FUNCTION keep() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql
+          AS 'BEGIN INSERT INTO audit.trail DEFAULT VALUES; RETURN NULL; END'""");
+    try (Bank bank = OwnLedger.open(settings(SUPERUSER, Style.CUSTOM, TABLE + function("")))) {
+      server.execute("CREATE TRIGGER keep AFTER UPDATE ON run.account EXECUTE FUNCTION keep()");
+
+      assertThat(pay(bank, 6)).containsExactly(COMMITTED);
+      assertThat(server.column("TABLE audit.trail")).isNotEmpty();
+    } finally {
+      server.execute("DROP SCHEMA audit CASCADE; DROP FUNCTION keep CASCADE");
+    }
+  }
+
+  @Test
+  void aTransferThatTheRoleKeepsFromWritingIsNotRefusedByTheStore() throws Exception {
+    try (Bank bank = OwnLedger.open(settings(SUPERUSER, Style.RELATIVE, TABLE))) {
+      server.execute(
+          """
+          CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN INSERT INTO public.events VALUES (2); RETURN NULL; END';
+          CREATE TRIGGER keep AFTER UPDATE ON run.account EXECUTE FUNCTION keep()""");
+      Transactions batch = new Transactions(1);
+      Bank.write(batch, account(9), "100", "99");
+      batch.end();
+
+      Commits answers = bank.store().commit(batch).join();
+
+      server.execute("DROP FUNCTION keep CASCADE");
+      assertThat(answers.status(0)).isEqualTo(REFUSED);
+      assertThat(answers.wasConfined(0)).isTrue();
+    }
+  }
+
+  @Test
+  void aLoginThatMayMakeRolesAndOwnsNothingKeepsItsGrantsAndChangesNoRole() throws Exception {
+    server.execute("ALTER ROLE postgres CREATEROLE; GRANT SELECT ON parts TO postgres");
+    try {
+      String setup =
+          TABLE
+              + "CREATE EXTENSION citext;"
+              + function("PERFORM FROM parts; IF amount = 7 THEN CREATE ROLE app; END IF;");
+      StoreSettings settings = settings(PLAIN, Style.CUSTOM, setup);
+      try (Bank bank = OwnLedger.open(settings)) {
+        assertThat(pay(bank, 6, 7)).containsExactly(COMMITTED, REFUSED);
+      }
+      ADAPTER.release(settings);
+      StoreSettings careless = settings(PLAIN, Style.RELATIVE, TABLE + "CREATE ROLE app");
+      assertThatThrownBy(() -> ADAPTER.claim(careless, NEEDS))
+          .hasMessageContaining("it changes a role");
+    } finally {
+      server.execute("ALTER ROLE postgres NOCREATEROLE;" + THEIRS);
     }
   }
 

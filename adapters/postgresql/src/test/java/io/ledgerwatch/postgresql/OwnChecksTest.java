@@ -14,8 +14,10 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -84,6 +86,7 @@ class OwnChecksTest extends OnASharedServer {
         "delete from account | DELETE",
         "with x as (delete from account returning id) table x | read-only",
         "select id from account for update | read-only",
+        "select pg_drop_replication_slot('theirs') | could call pg_drop_replication_slot",
         "select id from account where id = $1 | no parameter $1",
         "select id from account where id = 'x' | invalid input"
       })
@@ -93,6 +96,40 @@ class OwnChecksTest extends OnASharedServer {
         .hasMessageContaining(cause);
     assertThat(rows("primary", "select count(*) from account").rows())
         .containsExactly(List.of("50"));
+  }
+
+  @Test
+  void oneThatCouldEndSessionsThroughAViewIsRefused() throws Exception {
+    server.execute(
+        """
+        CREATE FUNCTION evict(pid int) RETURNS boolean RETURN pg_terminate_backend(pid);
+        CREATE VIEW "Idle ones" AS SELECT evict(0); GRANT SELECT ON "Idle ones" TO PUBLIC""");
+
+    assertThatThrownBy(() -> ADAPTER.prepareCheck(settings, query("table \"Idle ones\"")))
+        .hasMessageContaining("could call pg_terminate_backend");
+  }
+
+  @Test
+  void aSuperusersCheckSeesEverythingAndMayOnlyRead() throws Exception {
+    server.execute("CREATE TABLE hidden AS SELECT 1; ALTER TABLE hidden ENABLE ROW LEVEL SECURITY");
+    String user = Files.writeString(dir.resolve("user"), "admin").toString();
+    StoreSettings admins = server.settings("admins").withOptions(Map.of("user_file", user));
+    CheckQuery reads =
+        query(
+            "select count(*), exists (select from pg_stat_replication where state > '') from hidden");
+    CheckQuery resets = query("select pg_stat_reset()");
+    ADAPTER.claim(admins, TestCluster.NEEDS);
+
+    ADAPTER.prepareCheck(admins, reads);
+    assertThatThrownBy(() -> ADAPTER.prepareCheck(admins, resets))
+        .hasMessageContainingAll("permission denied", "TO pg_monitor");
+    try (Store theirs = ADAPTER.open(admins);
+        Snapshot snapshot = theirs.snapshots().orElseThrow().open("primary").join()) {
+      assertThat(snapshot.check(reads).join().rows()).containsExactly(List.of("1", "t"));
+      assertThatThrownBy(snapshot.check(resets)::join).hasMessageContaining("permission denied");
+    }
+    ADAPTER.remove(admins);
+    assertThat(server.column("SELECT 1 FROM pg_roles WHERE rolname ~ '_checks$'")).isEmpty();
   }
 
   @Test

@@ -8,11 +8,13 @@ import static io.ledgerwatch.postgresql.OwnLedger.pay;
 import static io.ledgerwatch.postgresql.TestCluster.ADAPTER;
 import static io.ledgerwatch.postgresql.TestCluster.NEEDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlTable;
 import io.ledgerwatch.testing.Postgresql18;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -102,6 +104,65 @@ class Release18Test {
 
       soon().until(() -> history(follower, start).contains("1>2"));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"float4", "float8"})
+  void aFollowersHistoryHasAFloatAsItsServerPrintsIt(String type) throws Exception {
+    StoreSettings settings = followerWith(type);
+    ADAPTER.claimFollower(settings);
+    try (Bank follower = new Bank(ADAPTER.openFollower(settings))) {
+      long start = follower.newest("primary");
+      Sql.execute(
+          subscriber,
+          """
+          INSERT INTO %s.account SELECT id, balance FROM unnest(
+            '{0,-0,1000,995,0.1,-7.25,2e23,1e23,33554450,123456789012345678,1e-30,NaN,-Infinity}'::%1$s[])
+            WITH ORDINALITY AS given (balance, id)"""
+              .formatted(type));
+
+      assertThat(soon().until(() -> follower.changes("primary", start), all -> all.size() == 13))
+          .extracting(Bank.Change::after)
+          .isEqualTo(
+              Sql.list(
+                  subscriber,
+                  row -> SqlTable.plain(row.getString(1)),
+                  "SELECT balance::text FROM " + type + ".account ORDER BY id"));
+    } finally {
+      ADAPTER.releaseFollower(settings);
+    }
+  }
+
+  /** Release 15 does not let a login with REPLICATION alter itself. */
+  @Test
+  void aSetupLeavesItsLoginsPasswordAlone() throws Exception {
+    String setup = TABLE + "ALTER ROLE CURRENT_USER PASSWORD 'another'";
+    StoreSettings settings = OwnLedger.settings(users("careless"), dir, Style.RELATIVE, setup);
+
+    assertThatThrownBy(() -> ADAPTER.claim(settings, NEEDS))
+        .hasMessageContaining("it changes a role");
+  }
+
+  @Test
+  void aFollowerWhoseWalCannotBeParsedIsReadWithNoHistory() throws Exception {
+    assertThat(followerWith("jsonb").options()).containsEntry("history", "false");
+  }
+
+  /** Makes the tables in a schema that has the name of the balances' type. */
+  private static StoreSettings followerWith(String type) throws SQLException {
+    Sql.execute(subscriber, "CREATE SCHEMA " + type + " AUTHORIZATION postgres");
+    for (SqlTable table : SqlTable.values()) {
+      Sql.execute(
+          subscriber,
+          "CREATE TABLE %s (id bigint PRIMARY KEY, %s %s); ALTER TABLE %1$s REPLICA IDENTITY FULL, OWNER TO postgres"
+              .formatted(
+                  type + "." + table.label(),
+                  table.column(),
+                  table == SqlTable.ACCOUNT ? type : "text"));
+    }
+    StoreSettings settings =
+        new StoreSettings(cluster.follower().endpoints(), type, false, users(type).options());
+    return ADAPTER.examineFollower(settings.withOptions(Map.of("atomic", "true")), NEEDS);
   }
 
   /** Release 19's view is stood in for by release 18's with one more column. */

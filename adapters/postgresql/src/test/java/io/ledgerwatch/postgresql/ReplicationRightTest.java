@@ -7,15 +7,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
-import io.ledgerwatch.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** The login has REPLICATION, with which it may drop any slot. */
 class ReplicationRightTest extends OnASharedServer {
   @Test
-  @KnownIssue(
-      value = "a setup keeps REPLICATION unless its own text mentions slots",
-      failsWith = "the team's slot]\\s+Expecting \\w+:\\s+\\[]")
   void aSetupThatCallsTheTeamsFunctionDropsNoSlot() throws Exception {
     server.execute("SELECT pg_create_physical_replication_slot('theirs')");
     server.execute(

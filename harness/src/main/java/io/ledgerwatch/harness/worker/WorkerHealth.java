@@ -91,7 +91,7 @@ final class WorkerHealth {
     note(Effort.committed(time.at(sentAt), time.now()));
   }
 
-  /** Dates the commits among some answers, which ends an outage. */
+  /** Dates the commits among some answers, and the run's own refusals. Either ends an outage. */
   void acknowledged(long sentAt, Commits answers, long answerAt) {
     awake();
     boolean slept = sentAt - wokeAt < 0;
@@ -101,7 +101,7 @@ final class WorkerHealth {
             .anyMatch(t -> answers.status(t) == Commits.Status.UNKNOWN);
     long noted = Long.MIN_VALUE;
     for (int t = 0; t < answers.size(); t++) {
-      if (answers.status(t).isCommitted()) {
+      if (answers.status(t).isCommitted() || answers.wasConfined(t)) {
         OptionalLong own = answers.heardAt(t);
         long heard = time.at(own.orElse(answerAt));
         if (heard / Tenth.MILLIS != noted) {

@@ -42,6 +42,17 @@ class WorkerHealthTest {
     assertThat(dated()).containsExactly(new Span(4000, 1000));
   }
 
+  @Test
+  void aTransferThatTheRunItselfHasRefusedShowsThatTheStoreWorks() {
+    answers.set(0, Commits.Status.REFUSED, 0);
+    answers.set(1, Commits.Status.REFUSED, 0);
+    assertThat(dated()).isEmpty();
+
+    answers.confined(1);
+
+    assertThat(dated()).containsExactly(new Span(4000, 4000));
+  }
+
   private List<Span> dated() {
     health.acknowledged(sentAt, answers, sentAt + 3000 * World.MILLISECOND);
     return health.effort().answers().all();

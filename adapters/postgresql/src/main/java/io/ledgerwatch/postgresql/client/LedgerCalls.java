@@ -4,6 +4,9 @@ import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The functions through which a run sets off a user's code. Each is a {@code SECURITY DEFINER} of
@@ -36,13 +39,15 @@ public record LedgerCalls(SchemaNames layout) {
         AND (pg_get_userbyid(t.relowner) = current_user OR t.relnamespace = to_regnamespace(%s))""";
 
   /**
-   * Fails a transaction that has written there. It is slow, so it is left out if none can. A
-   * trigger that the setup did not make, such as pg_repack's, may write in its function's schema.
+   * Fails a transaction that has written there. It is slow, so it is left out if none can.
+   *
+   * <p>Locks do not say who wrote. So while there is a trigger that the setup did not make, such as
+   * pg_repack's, only the tables that the setup could name count, outside that trigger's schema.
    */
   private static final String GUARD =
       """
-      FOR stranger IN SELECT (SELECT CASE WHEN relnamespace NOT IN
-          (SELECT pronamespace FROM %s AND tgname <> ALL (%s))
+      FOR stranger IN SELECT (SELECT CASE WHEN NOT EXISTS (SELECT FROM %s AND tgname <> ALL (%s)
+            AND (pronamespace = pg_class.relnamespace OR pg_class.relname <> ALL (%s)))
           THEN relnamespace::regnamespace || '.' || relname END
         FROM pg_class WHERE oid = relation AND %s)
         FROM pg_locks WHERE pid = pg_backend_pid() AND mode !~ '^(AccessShare|RowShare|SIRead)'
@@ -51,6 +56,14 @@ public record LedgerCalls(SchemaNames layout) {
         RAISE insufficient_privilege
           USING MESSAGE = 'the ledger writes to ' || stranger || ', which is not the run''s';
       END LOOP;""";
+
+  /** The same for roles, if the ledger's role may change any. */
+  private static final String ROLES_GUARD =
+      """
+      IF EXISTS (%s) THEN
+        RAISE insufficient_privilege USING MESSAGE = 'the ledger changes a role, which is not the run''s';
+      END IF;"""
+          .formatted(LedgerRole.CHANGED_ROLES);
 
   /** A deferred trigger would otherwise fire at the commit, outside the function. */
   private static final String BODY =
@@ -97,18 +110,11 @@ public record LedgerCalls(SchemaNames layout) {
   }
 
   /** The connection must have the ledger's role. */
-  void afterSetup(Connection connection) throws SQLException {
+  void afterSetup(Connection connection, NamedCode code) throws SQLException {
     Sql.execute(connection, "DROP FUNCTION " + name("setup") + "(text)");
-    String schema = SchemaNames.literal(SchemaNames.quote(layout.schema()));
-    String others = OTHERS.formatted(schema);
-    String triggers = OTHERS_TRIGGERS.formatted(schema);
-    String ofSetup =
-        Sql.text(connection, "SELECT ARRAY(SELECT tgname FROM " + triggers + ")::text")
-            .orElseThrow();
     String guard =
-        Sql.text(connection, REACHES_OTHERS.formatted(others)).isPresent()
-            ? GUARD.formatted(triggers, SchemaNames.literal(ofSetup), others)
-            : "";
+        tablesGuard(connection, code)
+            + (Sql.text(connection, LedgerRole.MAY_MAKE_ROLES).isPresent() ? ROLES_GUARD : "");
     String traits = "RETURNS boolean SET search_path = " + layout.searchPath();
     SqlTable table = SqlTable.ACCOUNT;
     String open =
@@ -120,6 +126,28 @@ public record LedgerCalls(SchemaNames layout) {
         writer() + Write.STEP_PARAMETERS,
         traits,
         BODY.formatted(Write.ledgerSteps(layout), guard));
+  }
+
+  private String tablesGuard(Connection connection, NamedCode code) throws SQLException {
+    String schema = SchemaNames.literal(SchemaNames.quote(layout.schema()));
+    String others = OTHERS.formatted(schema);
+    if (Sql.text(connection, REACHES_OTHERS.formatted(others)).isEmpty()) {
+      return "";
+    }
+    String triggers = OTHERS_TRIGGERS.formatted(schema);
+    List<String> ofSetup =
+        Sql.list(connection, row -> row.getString(1), "SELECT tgname FROM " + triggers);
+    List<String> tables =
+        Sql.list(
+            connection,
+            row -> row.getString(1),
+            "SELECT DISTINCT relname FROM pg_class WHERE " + others);
+    return GUARD.formatted(
+        triggers, array(ofSetup.stream()), array(tables.stream().filter(code::names)), others);
+  }
+
+  private static String array(Stream<String> names) {
+    return names.map(SchemaNames::literal).collect(Collectors.joining(",", "ARRAY[", "]::name[]"));
   }
 
   /** A setup that is a dump of a run's schema has made the function already. */

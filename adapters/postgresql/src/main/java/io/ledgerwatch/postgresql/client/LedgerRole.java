@@ -10,8 +10,9 @@ import java.util.Optional;
  * The role that runs a user's setup and ledger, and owns what they make. It owns nothing else, so
  * the server refuses their changes to anything else, however those are spelled.
  *
- * <p>It has the name of the run's slot. A login that may make roles makes it, unless the user has.
- * Any other login is that role itself, provided that it owns nothing of the user's.
+ * <p>A login that owns nothing of the user's is that role itself, and so keeps what it was granted,
+ * which it could not pass on. Any other needs a role with the name of the run's slot, and makes
+ * that if it may.
  */
 record LedgerRole(SchemaNames layout) {
   /**
@@ -23,7 +24,7 @@ record LedgerRole(SchemaNames layout) {
       WITH me AS (SELECT * FROM pg_roles WHERE oid = to_regrole(?)),
         runs AS (SELECT quote_ident(nspname) FROM pg_namespace WHERE oid = to_regnamespace(?)
           OR oid IN (SELECT pronamespace FROM pg_proc WHERE proname = 'write_rows'))
-      SELECT 'is a superuser, or may alter other roles' FROM me WHERE rolsuper OR rolcreaterole
+      SELECT 'is a superuser' FROM me WHERE rolsuper
       UNION ALL SELECT 'may drop any replication slot' FROM me WHERE rolreplication AND ?
       UNION ALL SELECT format('is a member of %%I', r.rolname) FROM me, pg_roles r
         WHERE pg_has_role(me.oid, r.oid, 'USAGE') AND (r.rolsuper OR r.rolname
@@ -46,36 +47,47 @@ record LedgerRole(SchemaNames layout) {
       LIMIT 1"""
           .formatted(Inventory.OF_ALL_RUNS);
 
-  private static final String OWNS_MORE =
+  /** A query that has a row once this transaction has made, altered or granted a role. */
+  static final String CHANGED_ROLES =
       """
-      SELECT 1 FROM pg_shdepend WHERE refobjid = to_regrole(?) AND deptype = 'o'
-        AND classid NOT IN ('pg_default_acl'::regclass, 'pg_largeobject'::regclass)""";
+      SELECT 1 FROM pg_locks, pg_roles WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'
+        AND rolname = current_user AND (relation IN ('pg_authid'::regclass, 'pg_auth_members'::regclass)
+          OR rolcreaterole AND relation IN ('pg_db_role_setting'::regclass, 'pg_shdescription'::regclass))""";
 
-  /** Something still refers to the role, or this login may not drop it. */
-  private static final String STAYS = "2BP01|42501";
+  static final String MAY_MAKE_ROLES =
+      "SELECT 1 FROM pg_roles WHERE rolname = current_user AND (rolsuper OR rolcreaterole)";
 
   /**
    * Takes a step as that role, in the open transaction. The run's schema must be there. A role that
    * was made here may make schemas, and objects in {@code public}, during this step alone.
    */
-  void run(Connection connection, Script setup, PostgresServer.Step step) throws SQLException {
+  void run(Connection connection, Script setup, NamedCode code, PostgresServer.Step step)
+      throws SQLException {
     String login = Sql.text(connection, "SELECT quote_ident(current_user)").orElseThrow();
-    String mayMake =
-        "SELECT 1 FROM pg_roles WHERE rolname = current_user AND (rolsuper OR rolcreaterole)";
-    if (!exists(connection) && Sql.text(connection, mayMake).isPresent()) {
+    if (!role().exists(connection)
+        && Sql.text(connection, MAY_MAKE_ROLES).isPresent()
+        && otherRight(connection, code, login).isPresent()) {
       make(connection);
     }
     String role = isGranted(connection) ? name() : login;
-    requireNoOtherRight(connection, setup, role, login);
+    Optional<String> right = otherRight(connection, code, role);
+    if (right.isPresent()) {
+      throw setup.refusal(
+          "it must run as a role that can change nothing of yours, and %s %s. A superuser can make one: %s"
+              .formatted(role, right.get(), statements(login)));
+    }
     if (!role.equals(login)) {
       onSchema(connection, "GRANT ALL ON %s TO " + role + " WITH GRANT OPTION");
     }
-    boolean lent = role.equals(name()) && wasMadeHere(connection);
+    boolean lent = role.equals(name()) && role().wasMadeHere(connection);
     if (lent) {
       onDatabase(connection, "GRANT CREATE ON %s TO " + role);
     }
     Sql.execute(connection, "SET LOCAL ROLE " + role);
     step.on(connection);
+    if (!lent && Sql.text(connection, CHANGED_ROLES).isPresent()) {
+      throw setup.refusal("it changes a role, which is not the run's, so it was rolled back");
+    }
     Sql.execute(connection, "SET LOCAL ROLE " + login);
     if (lent) {
       onDatabase(connection, "REVOKE CREATE ON %s FROM " + role);
@@ -84,46 +96,41 @@ record LedgerRole(SchemaNames layout) {
 
   /** Takes back what the role was given, and drops it if it was made here and owns nothing. */
   void drop(Connection connection) throws SQLException {
-    if (!isGranted(connection)) {
-      return;
+    if (isGranted(connection)) {
+      onSchema(connection, "REVOKE ALL ON %s FROM " + name() + " CASCADE");
+      role().drop(connection);
     }
-    onSchema(connection, "REVOKE ALL ON %s FROM " + name() + " CASCADE");
-    if (wasMadeHere(connection) && Sql.text(connection, OWNS_MORE, name()).isEmpty()) {
-      Sql.tries(
-          connection,
-          "DROP OWNED BY %s; DROP ROLE %1$s".formatted(name()),
-          state -> state.matches(STAYS));
-    }
+  }
+
+  MadeRole role() {
+    return new MadeRole(name());
+  }
+
+  /** Those by which a user makes it beforehand. */
+  String statements(String login) {
+    return "CREATE ROLE %s ROLE %s; GRANT CREATE ON DATABASE %s TO %1$s"
+        .formatted(name(), login, SchemaNames.quote(layout.database()));
   }
 
   /** A superuser's ledger may read any table, as its login could. */
   private void make(Connection connection) throws SQLException {
-    Sql.execute(
-        connection,
-        "CREATE ROLE %s; COMMENT ON ROLE %1$s IS %s; GRANT %1$s TO CURRENT_USER"
-            .formatted(name(), SchemaNames.literal(PostgresSchema.MADE_HERE)));
+    role().make(connection, "");
+    Sql.execute(connection, "GRANT " + name() + " TO CURRENT_USER");
     String mayGrant = "SELECT 1 WHERE pg_has_role('pg_read_all_data', 'MEMBER WITH ADMIN OPTION')";
     if (Sql.text(connection, mayGrant).isPresent()) {
       Sql.execute(connection, "GRANT pg_read_all_data TO " + name());
     }
   }
 
-  /** A login cannot put its REPLICATION aside, so it runs no setup that speaks of slots. */
-  private void requireNoOtherRight(Connection connection, Script setup, String role, String login)
+  /** A login cannot put its REPLICATION aside, so it runs no setup that could change a slot. */
+  private Optional<String> otherRight(Connection connection, NamedCode code, String role)
       throws SQLException {
-    Optional<String> right =
-        Sql.text(
-            connection,
-            OTHER_RIGHT,
-            role,
-            SchemaNames.quote(layout.schema()),
-            setup.text().matches("(?is).*replication_slot.*"));
-    if (right.isPresent()) {
-      throw setup.refusal(
-          ("it must run as a role that can change nothing of yours, and %s %s. A superuser can make"
-                  + " one: CREATE ROLE %s ROLE %s; GRANT CREATE ON DATABASE %s TO %3$s")
-              .formatted(role, right.get(), name(), login, SchemaNames.quote(layout.database())));
-    }
+    return Sql.text(
+        connection,
+        OTHER_RIGHT,
+        role,
+        SchemaNames.quote(layout.schema()),
+        code.callOnSlots().isPresent());
   }
 
   /** On the run's schema, and on the tables that the login will make in it. */
@@ -140,18 +147,9 @@ record LedgerRole(SchemaNames layout) {
     Sql.tries(connection, change.formatted("SCHEMA public"), state -> state.matches("3F000|42501"));
   }
 
-  private boolean exists(Connection connection) throws SQLException {
-    return Sql.text(connection, "SELECT to_regrole(?)::text", name()).isPresent();
-  }
-
   private boolean isGranted(Connection connection) throws SQLException {
     return Sql.text(connection, "SELECT 1 WHERE pg_has_role(to_regrole(?), 'USAGE')", name())
         .isPresent();
-  }
-
-  private boolean wasMadeHere(Connection connection) throws SQLException {
-    return Sql.text(connection, "SELECT shobj_description(to_regrole(?), 'pg_authid')", name())
-        .equals(Optional.of(PostgresSchema.MADE_HERE));
   }
 
   private String name() {

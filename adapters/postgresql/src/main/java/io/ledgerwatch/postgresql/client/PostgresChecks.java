@@ -14,7 +14,7 @@ import org.postgresql.util.ServerErrorMessage;
  * Opens a check as a cursor. Its text goes as a parameter, so the driver makes nothing of its
  * semicolons and question marks, and the server takes nothing but one query.
  */
-record PostgresChecks(String searchPath) implements SqlChecks {
+record PostgresChecks(SchemaNames layout) implements SqlChecks {
 
   /** A query is planned as in any session, and stops once its client is gone. */
   private static final String SETTINGS =
@@ -49,18 +49,36 @@ record PostgresChecks(String searchPath) implements SqlChecks {
   /** The class of errors about values, which planning can meet and preparing need not. */
   private static final String DATA_EXCEPTION = "22";
 
+  private static final String TO_ALLOW =
+      " (a superuser's checks may only read; GRANT EXECUTE on a function TO pg_monitor to allow it)";
+
   /** To move by no row runs nothing of a query, unless it writes. */
   @Override
   public void prepare(Connection connection, CheckQuery query) throws SQLException {
+    requireNoLastingCall(connection, query);
+    CheckRole role = new CheckRole(layout);
+    role.ensure(connection);
     Sql.execute(connection, "BEGIN READ ONLY");
     set(connection, query);
+    boolean confined = role.assume(connection);
     try {
       Sql.tries(
           connection, OPEN + "; MOVE 0 IN ledgerwatch", state -> state.startsWith(DATA_EXCEPTION));
       Sql.execute(connection, PREPARE + "; DEALLOCATE ledgerwatch; ROLLBACK");
     } catch (PSQLException e) {
       ServerErrorMessage said = e.getServerErrorMessage();
-      throw said == null ? e : new SQLException(said.getMessage(), e.getSQLState(), e);
+      String remedy = confined && PostgresSetup.DENIED.equals(e.getSQLState()) ? TO_ALLOW : "";
+      throw said == null ? e : new SQLException(said.getMessage() + remedy, e.getSQLState(), e);
+    }
+  }
+
+  /** The server allows these in a read-only transaction, to any login that can read history. */
+  private static void requireNoLastingCall(Connection connection, CheckQuery query)
+      throws SQLException {
+    NamedCode code = NamedCode.of(connection, query.text());
+    Optional<String> call = code.callOnSlots().or(code::callOnSessions);
+    if (call.isPresent()) {
+      throw new SQLException("a check may only read, and this one could call " + call.get());
     }
   }
 
@@ -68,6 +86,7 @@ record PostgresChecks(String searchPath) implements SqlChecks {
   public CheckRows run(Connection snapshot, CheckQuery query) throws SQLException {
     Sql.execute(snapshot, "SAVEPOINT unchecked");
     set(snapshot, query);
+    new CheckRole(layout).assume(snapshot);
     Sql.execute(snapshot, OPEN);
     CheckRows rows =
         SqlChecks.firstRows(
@@ -88,7 +107,7 @@ record PostgresChecks(String searchPath) implements SqlChecks {
         "SELECT set_config('ledgerwatch.query', ?, true), set_config('search_path', ?, true),"
             + " set_config('statement_timeout', ?, true)",
         query.text(),
-        searchPath,
+        layout.searchPath(),
         Integer.toString(SqlChecks.millis(query.limit())));
   }
 }

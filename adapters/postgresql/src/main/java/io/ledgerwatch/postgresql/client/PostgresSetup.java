@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.util.PSQLException;
@@ -22,7 +23,8 @@ import org.postgresql.util.ServerErrorMessage;
 public record PostgresSetup(SchemaNames layout, Script script) {
   private static final Duration FOR_A_STATEMENT = Duration.ofMinutes(10);
 
-  private static final String DENIED = "42501";
+  /** The state of an error for a right that is lacking. */
+  public static final String DENIED = "42501";
 
   /** What the one transaction makes needless. */
   private static final String SKIPPED = "begin|start transaction|commit|end|vacuum";
@@ -58,13 +60,17 @@ public record PostgresSetup(SchemaNames layout, Script script) {
   void run(Connection connection) throws SQLException {
     Inventory inventory = new Inventory(layout);
     String before = inventory.survey(connection);
-    new LedgerRole(layout).run(connection, script, this::runAll);
+    NamedCode code =
+        NamedCode.of(
+            connection,
+            script.commands().stream().map(Command::sql).collect(Collectors.joining(";")));
+    new LedgerRole(layout).run(connection, script, code, on -> runAll(on, code));
     inventory.record(connection, before);
     new AccountTable(layout, script).adopt(connection);
   }
 
   /** The server's own words for an error, unless it is the connection that has failed. */
-  static String said(Connection connection, SQLException failure) throws SQLException {
+  String said(Connection connection, SQLException failure) throws SQLException {
     if (connection.isClosed() || String.valueOf(failure.getSQLState()).matches("(08|57P).*")) {
       throw failure;
     }
@@ -74,7 +80,10 @@ public record PostgresSetup(SchemaNames layout, Script script) {
                     said.getMessage() + (said.getDetail() == null ? "" : ". " + said.getDetail()))
             .orElse(String.valueOf(failure.getMessage()))
         + (DENIED.equals(failure.getSQLState())
-            ? " (a ledger's role has rights only to what its setup makes)"
+            ? " (a ledger's role may change only what its setup makes. To let it read more, make it"
+                + " beforehand and grant it that: "
+                + new LedgerRole(layout).statements("your_login")
+                + ")"
             : "");
   }
 
@@ -85,7 +94,7 @@ public record PostgresSetup(SchemaNames layout, Script script) {
   }
 
   /** Leaves the session with the settings that it had. */
-  private void runAll(Connection connection) throws SQLException {
+  private void runAll(Connection connection, NamedCode code) throws SQLException {
     Inventory inventory = new Inventory(layout);
     LedgerCalls calls = new LedgerCalls(layout);
     String before = inventory.survey(connection);
@@ -111,7 +120,7 @@ public record PostgresSetup(SchemaNames layout, Script script) {
           "it changes or drops %s, which is not the run's, so it was rolled back"
               .formatted(changed.get()));
     }
-    calls.afterSetup(connection);
+    calls.afterSetup(connection, code);
     PostgresServer.limit(connection, usual);
   }
 

@@ -52,7 +52,7 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
               .script()
               .refusal(
                   "the account %d cannot be opened with just an id and a balance: %s"
-                      .formatted(id, PostgresSetup.said(connection, e)));
+                      .formatted(id, setup.said(connection, e)));
         }
         Sql.execute(connection, "ROLLBACK TO unopened");
       }
@@ -63,9 +63,7 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
     try {
       take(connection, new Write(SqlTable.ACCOUNT, Write.Kind.RELATIVE).code(), "0", "1");
     } catch (SQLException e) {
-      throw setup
-          .script()
-          .refusal("an update of a balance fails: " + PostgresSetup.said(connection, e));
+      throw setup.script().refusal("an update of a balance fails: " + setup.said(connection, e));
     }
   }
 
@@ -89,7 +87,7 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
           Sql.text(connection, "SELECT pg_typeof((SELECT " + call + " WHERE false))::text")
               .orElseThrow();
     } catch (SQLException e) {
-      throw setup.script().wrongSignature(PostgresSetup.said(connection, e), needs.fees());
+      throw setup.script().wrongSignature(setup.said(connection, e), needs.fees());
     }
     if (!type.equals("boolean")) {
       throw setup.script().wrongSignature("transfer returns " + type, needs.fees());
@@ -101,7 +99,7 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
           .script()
           .atFunction(
               "a call of transfer fails: "
-                  + PostgresSetup.said(connection, e)
+                  + setup.said(connection, e)
                   + PostgresSetup.details(e)
                       .map(ServerErrorMessage::getWhere)
                       .map(" (%s)"::formatted)

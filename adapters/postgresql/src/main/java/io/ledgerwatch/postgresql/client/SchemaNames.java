@@ -208,6 +208,6 @@ public record SchemaNames(String database, String schema, LedgerNames columns) i
 
   @Override
   public SqlChecks checks() {
-    return new PostgresChecks(searchPath());
+    return new PostgresChecks(this);
   }
 }
