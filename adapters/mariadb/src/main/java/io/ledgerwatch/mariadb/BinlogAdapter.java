@@ -171,19 +171,20 @@ abstract class BinlogAdapter implements StoreAdapter {
     }
     warnings.addAll(refusing(() -> arrangement(settings).check(nodes)));
     first(settings).pooler().ifPresent(pooler -> requireLeadsHere(settings, pooler));
-    boolean ownLogin = setup.isPresent() && needsSetupLogin(settings);
+    setup.ifPresent(own -> KeptPassword.requireUnmentioned(own.script()));
+    Optional<SetupLogin> login = setup.flatMap(any -> setupLogin(settings));
     dropLedger(settings, false);
     Contents contents = contents(settings);
     onSchema(settings, (schema, on) -> schema.claim(on, contents));
-    setup.ifPresent(own -> runSetup(settings, own, needs, ownLogin));
+    setup.ifPresent(own -> runSetup(settings, own, needs, login));
     onSchema(
         settings,
         (plain, on) -> new MariaSchema(database).create(on, OptionalLong.of(needs.accounts())));
     return List.copyOf(warnings);
   }
 
-  /** Whether the plan's login may change more than the run's database, on any member. */
-  private boolean needsSetupLogin(StoreSettings settings) {
+  /** One is needed if the plan's login may change more than the run's database, on any member. */
+  private Optional<SetupLogin> setupLogin(StoreSettings settings) {
     Optional<String> beyond =
         MariaServer.all(product, settings).stream()
             .flatMap(
@@ -191,52 +192,65 @@ abstract class BinlogAdapter implements StoreAdapter {
                     onMember(settings, server, new Grants(plain(settings))::beyondTheRun).stream())
             .findFirst();
     if (beyond.isEmpty()) {
-      return false;
+      return Optional.empty();
     }
-    SetupLogin login = new SetupLogin(plain(settings));
+    List<MariaServer> members = MariaServer.all(product, settings);
+    SetupLogin login =
+        new SetupLogin(plain(settings), hasUnlistedReplica(settings) ? members : List.of());
     onSchema(settings, (schema, on) -> login.requireMaker(on, beyond.get()));
-    for (MariaServer server : MariaServer.all(product, settings)) {
+    for (MariaServer server : members) {
       onMember(
           settings,
           server,
           on -> {
-            login.requireReplicated(on, server);
+            login.requireReaches(on, server);
             return true;
           });
     }
-    return true;
+    return Optional.of(login);
+  }
+
+  /** Only MySQL's count: a replica of MariaDB's may apply anything. */
+  private boolean hasUnlistedReplica(StoreSettings settings) {
+    List<MariaServer> members = product.either(List.of(), MariaServer.all(product, settings));
+    Connections.Work<String> id = on -> Sql.text(on, "SELECT @@server_id").orElseThrow();
+    List<String> ids = members.stream().map(server -> onMember(settings, server, id)).toList();
+    return members.stream()
+        .anyMatch(server -> onMember(settings, server, on -> SetupLogin.hasOtherReplica(on, ids)));
   }
 
   /** No transaction can undo a setup, so what a faulty one has made is removed. */
-  private void runSetup(StoreSettings settings, MariaSetup setup, Needs needs, boolean ownLogin) {
+  private void runSetup(
+      StoreSettings settings, MariaSetup setup, Needs needs, Optional<SetupLogin> login) {
     MariaServer source = first(settings);
-    SetupLogin login = new SetupLogin(plain(settings));
     try {
       onSchema(
           settings,
           (schema, on) -> {
             schema.expectSetup(on);
-            MariaServer confined = ownLogin ? source.as(login.create(on)) : source;
+            MariaServer confined = login.isPresent() ? source.as(login.get().create(on)) : source;
             try (Connections sessions = forSchema(settings, confined);
                 Connection script = sessions.take();
                 Connection keeper = sessions.take()) {
-              if (ownLogin) {
-                login.lock(on);
-                login.requireConfined(script);
+              if (login.isPresent()) {
+                login.get().lock(on);
+                login.get().requireConfined(script);
               }
-              setup.run(script, keeper);
-              if (ownLogin) {
-                login.confineRoutines(keeper);
+              try {
+                setup.run(script, keeper);
+              } finally {
+                new KeptPassword(source, setup.script()).requireUnchanged(on);
+              }
+              if (login.isPresent()) {
+                login.get().confineRoutines(keeper);
               }
               setup.rehearse(keeper, needs, settings.style());
             }
           });
     } catch (IllegalArgumentException e) {
       remove(settings);
-      if (ownLogin) {
-        // The setup may have dropped the list that names it.
-        onSchema(settings, (schema, on) -> login.dropUnlisted(on));
-      }
+      // The setup may have dropped the list that names it.
+      login.ifPresent(made -> onSchema(settings, (schema, on) -> made.dropUnlisted(on)));
       throw e;
     }
   }
@@ -245,7 +259,10 @@ abstract class BinlogAdapter implements StoreAdapter {
     LedgerRemoval removal = new LedgerRemoval(plain(settings));
     Supplier<Set<Catalog.Item>> others =
         () -> onEach(settings, removal::others).flatMap(Set::stream).collect(Collectors.toSet());
-    onSchema(settings, (schema, on) -> schema.dropLedger(on, evenIfHeld, others));
+    onSchema(
+        settings,
+        (schema, on) ->
+            schema.dropLedger(on, evenIfHeld, others, MariaServer.all(product, settings)));
   }
 
   private void requireLeadsHere(StoreSettings settings, MariaServer pooler) {

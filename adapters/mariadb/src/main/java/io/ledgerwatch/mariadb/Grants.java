@@ -109,15 +109,24 @@ record Grants(Database database) {
             database.name(), !byPattern.isEmpty() && !byPattern.containsValue(false));
   }
 
+  /** Whether the server would take the login's commits though it has {@code read_only}. */
+  boolean overridesReadOnly(Connection connection) throws SQLException {
+    return hasEverywhere(connection, "SUPER", "CONNECTION_ADMIN", "READ_ONLY ADMIN");
+  }
+
+  /** Whether a login of MySQL's may turn {@code sql_log_bin} off. */
+  boolean maySkipTheBinlog(Connection connection) throws SQLException {
+    return hasEverywhere(connection, "SUPER", "SYSTEM_VARIABLES_ADMIN", "SESSION_VARIABLES_ADMIN");
+  }
+
   /** Whether the login may let another read every database. */
   boolean mayShareReading(Connection connection) throws SQLException {
     return hasEverywhere(connection, "SELECT") && hasEverywhere(connection, GRANT_OPTION);
   }
 
-  private static boolean hasEverywhere(Connection connection, String privilege)
-      throws SQLException {
+  private static boolean hasEverywhere(Connection connection, String... anyOf) throws SQLException {
     return active(connection).stream()
-        .anyMatch(grant -> grant.isGlobal() && grant.gives(privilege));
+        .anyMatch(grant -> grant.isGlobal() && Stream.of(anyOf).anyMatch(grant::gives));
   }
 
   private boolean coversTheRun(Connection connection, Grant grant) throws SQLException {

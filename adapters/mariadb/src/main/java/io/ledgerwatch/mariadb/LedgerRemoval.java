@@ -2,6 +2,7 @@ package io.ledgerwatch.mariadb;
 
 import io.ledgerwatch.mariadb.Catalog.Item;
 import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -38,14 +39,18 @@ record LedgerRemoval(Database database) {
   }
 
   /** Drops all that is listed, and the list. A name that is another's on any member stays. */
-  void drop(Connection connection, Set<Item> others) throws SQLException {
+  void drop(Connection connection, Set<Item> others, List<MariaServer> members)
+      throws SQLException {
     Set<Item> own = new HashSet<>(new MariaInventory(database).listed(connection));
     own.removeAll(others);
     dropAll(connection, own, "EVENT", "VIEW");
     dropTables(connection, names(own, "TABLE"));
     dropAll(connection, own, "FUNCTION", "PROCEDURE");
     for (String host : names(own, MariaInventory.LOGIN)) {
-      new SetupLogin(database).drop(connection, host);
+      new SetupLogin(database, List.of()).drop(connection, host);
+    }
+    for (String host : names(own, MariaInventory.UNLOGGED_LOGIN)) {
+      new SetupLogin(database, members).drop(connection, host);
     }
     new MariaSchema(database).alterTables(connection, "DROP TABLE " + MariaInventory.TABLE);
   }

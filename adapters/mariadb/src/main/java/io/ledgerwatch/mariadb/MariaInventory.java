@@ -9,8 +9,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +24,19 @@ import org.jspecify.annotations.Nullable;
 record MariaInventory(Database database) {
   static final String TABLE = "made_by_setup";
   static final String COLUMNS =
-      ", kind text, name text CHARSET utf8mb4, stamp text CHARSET utf8mb4";
+      ", kind text, name text CHARSET utf8mb4, stamp longtext CHARSET utf8mb4";
 
   /** The kind of a {@link SetupLogin}, which is listed by its host. */
   static final String LOGIN = "LOGIN";
+
+  /** That of one which was made on each member by itself. */
+  static final String UNLOGGED_LOGIN = "UNLOGGED LOGIN";
+
+  /** The kind of the one row that {@link #announce} writes. Its name is a time in seconds. */
+  private static final String UNDER_WAY = "UNDER WAY";
+
+  /** The longest that a run waits for a setup's statement. */
+  private static final long STATEMENT_SECONDS = 60;
 
   private static final Set<String> BOOKKEEPING =
       Set.of(Contents.IN_USE, Contents.OWN_DATABASE, TABLE);
@@ -41,7 +53,19 @@ record MariaInventory(Database database) {
             .toList();
   }
 
-  /** Stamps and lists all that as the setup's. */
+  /**
+   * Says that a statement is about to make something whose name is in this text. If the run is
+   * killed before {@link #take}, what gets such a name while that statement may run is the setup's.
+   */
+  void announce(Connection connection, String text) throws SQLException {
+    Sql.update(
+        connection,
+        "REPLACE INTO " + table() + " VALUES (-1, ?, unix_timestamp(), ?)",
+        UNDER_WAY,
+        text);
+  }
+
+  /** Stamps and lists all that is {@link #present} as the setup's. */
   void take(Connection connection) throws SQLException {
     Set<Row> listed = rows(connection);
     for (Entry entry : present(connection)) {
@@ -62,15 +86,17 @@ record MariaInventory(Database database) {
             (entry.text().substring(0, kept) + " " + stamp).stripLeading());
       }
     }
+    announce(connection, "");
   }
 
-  void addLogin(Connection connection, String host) throws SQLException {
-    add(connection, new Item(LOGIN, host), "");
+  void addLogin(Connection connection, String kind, String host) throws SQLException {
+    add(connection, new Item(kind, host), "");
   }
 
   /** All that the setup has made, whatever has become of it. */
   Set<Item> listed(Connection connection) throws SQLException {
-    return rows(connection).stream().map(Row::item).collect(Collectors.toSet());
+    return Stream.concat(rows(connection).stream().map(Row::item), own(connection).stream())
+        .collect(Collectors.toSet());
   }
 
   /**
@@ -94,10 +120,23 @@ record MariaInventory(Database database) {
                     ? entry.createdSecond() <= setupEnded
                         && (entry.item().kind().equals("TRIGGER")
                             || rows.contains(new Row(entry.item(), null)))
-                    : (!entry.item().isTable() || entry.text().endsWith(stamp(entry)))
-                        && rows.contains(new Row(entry.item(), stamp(entry))))
+                    : isStamped(entry, rows)
+                        || rows.stream().anyMatch(row -> announces(row, entry)))
         .map(Entry::item)
         .collect(Collectors.toSet());
+  }
+
+  private boolean isStamped(Entry entry, Set<Row> rows) {
+    return (!entry.item().isTable() || entry.text().endsWith(stamp(entry)))
+        && rows.contains(new Row(entry.item(), stamp(entry)));
+  }
+
+  private static boolean announces(Row row, Entry entry) {
+    return row.item.kind().equals(UNDER_WAY)
+        && entry.createdSecond() <= Long.parseLong(row.item.name()) + STATEMENT_SECONDS
+        && Pattern.compile("(?i)(?<![\\w$])" + Pattern.quote(entry.item().name()) + "(?![\\w$])")
+            .matcher(Objects.requireNonNull(row.stamp))
+            .find();
   }
 
   /** The mark has the name, since {@code CREATE TABLE ... LIKE} and {@code RENAME} keep it. */

@@ -1,6 +1,7 @@
 package io.ledgerwatch.mariadb;
 
 import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
@@ -61,7 +62,11 @@ record MariaSchema(Database database) {
    *
    * @param others gives {@link LedgerRemoval#others} of all members
    */
-  void dropLedger(Connection connection, boolean evenIfHeld, Supplier<Set<Catalog.Item>> others)
+  void dropLedger(
+      Connection connection,
+      boolean evenIfHeld,
+      Supplier<Set<Catalog.Item>> others,
+      List<MariaServer> members)
       throws SQLException {
     if (Contents.isMarked(connection, database, MariaInventory.TABLE)) {
       if (!evenIfHeld && Contents.isMarked(connection, database, Contents.IN_USE)) {
@@ -71,7 +76,7 @@ record MariaSchema(Database database) {
         requireQuiet(connection);
       }
       requireTriggersShown(connection);
-      new LedgerRemoval(database).drop(connection, others.get());
+      new LedgerRemoval(database).drop(connection, others.get(), members);
     }
   }
 

@@ -14,11 +14,13 @@ import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Runs a user's setup in the run's empty database, and tries what it has made. Its login's
@@ -28,6 +30,11 @@ record MariaSetup(Database database, Script script) {
   private static final String INTEGERS = "tinyint|smallint|mediumint|int|bigint";
   private static final String ON_DATABASE =
       "(/\\*!\\d* )?(use|(create( or replace)?|drop) (database|schema))";
+
+  private static final String CREATES = "(/\\*!\\d* )?create(?!( or replace)? temporary)";
+
+  /** A statement that holds another, as a procedure or PREPARE does, or that alters a name. */
+  private static final String MAKES_INDIRECTLY = "(?!insert|replace).+\\b(create|rename)";
 
   /** A dump has these. They would keep its tables from the other members, which would then halt. */
   private static final String ON_REPLICATION =
@@ -82,18 +89,41 @@ record MariaSetup(Database database, Script script) {
             + Pattern.quote(database.name())
             + ")";
     Optional<String> place = Sql.text(connection, PLACE);
+    MariaInventory inventory = new MariaInventory(database);
+    Set<String> unlisted = new LinkedHashSet<>();
     for (Command command : script.commands()) {
       if (command.is(ON_REPLICATION) || command.is(own)) {
         continue;
+      }
+      Optional<String> names = namesMadeBy(command);
+      if (names.isPresent()) {
+        unlisted.add(names.get());
+        inventory.announce(keeper, String.join(" ", unlisted));
       }
       execute(connection, command);
       if (!Sql.text(connection, PLACE).equals(place)) {
         throw script.refusal(command.offset(), staysInside() + ", and on every member");
       }
-      if (command.is("(/\\*!\\d* )?create(?!( or replace)? temporary)")) {
-        new MariaInventory(database).take(keeper);
+      if (command.is(CREATES)) {
+        inventory.take(keeper);
+        unlisted.clear();
       }
     }
+  }
+
+  /** Some text that has the name of each object which a statement may make. */
+  private Optional<String> namesMadeBy(Command command) {
+    if (command.is(CREATES)) {
+      return Optional.of(command.sql().split("(?i)\\(|\\sas\\s", 2)[0]);
+    }
+    if (command.is("call|execute")) {
+      return Optional.of(
+          script.commands().stream()
+              .filter(any -> any.is(MAKES_INDIRECTLY))
+              .map(Command::sql)
+              .collect(Collectors.joining(" ")));
+    }
+    return Optional.of(command.sql()).filter(any -> command.is("rename|" + MAKES_INDIRECTLY));
   }
 
   private String staysInside() {

@@ -23,9 +23,11 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -39,11 +41,22 @@ final class MariaWriter implements AutoCloseable {
   private static final int CONFLICT = 1213;
 
   /**
-   * A duplicate key, a lock timeout, a conflict, a row changed since the snapshot, a signal; and
-   * what a setup refuses with: a check, a foreign key, a number out of range.
+   * A duplicate key, a lock timeout, a conflict, a row changed since the snapshot, a signal, a
+   * read-only member; and what a setup refuses with: a check, a foreign key, a number out of range.
    */
   private static final Set<Integer> REFUSALS =
-      Set.of(1062, 1205, CONFLICT, 1020, 1644, 4025, 3819, 1452, 1264, 1690);
+      Set.of(
+          1062,
+          1205,
+          CONFLICT,
+          1020,
+          1644,
+          TransactionBounds.DECLINED,
+          4025,
+          3819,
+          1452,
+          1264,
+          1690);
 
   /** A group's conflict. A member that leaves says the same of commits that the others may keep. */
   private static final int GIVEN_UP = 3101;
@@ -56,7 +69,7 @@ final class MariaWriter implements AutoCloseable {
   /** Whether a commit on a read-only member would be that member's alone. */
   private final boolean hasReplicas;
 
-  private final String commit;
+  private final Map<Nodes.Node, TransactionBounds> knownBounds = new ConcurrentHashMap<>();
   private final Route own;
 
   /** Heartbeats and fences must not wait behind transfers that a pooler holds up. */
@@ -77,8 +90,6 @@ final class MariaWriter implements AutoCloseable {
     statements = new Statements(database, style);
     oneString = options.oneString();
     hasReplicas = options.replication() != ReplicationMode.GALERA;
-    commit =
-        hasReplicas ? options.product().either(Statements.COMMIT_IF_WRITABLE, "COMMIT") : "COMMIT";
     own = route(nodes, options);
     transfers =
         servers
@@ -130,15 +141,18 @@ final class MariaWriter implements AutoCloseable {
       tries[i] =
           route.commits.run(
               () -> {
-                List<Statements.Step> writes = statements.of(batch, transaction);
-                List<Statements.Step> steps = hasReplicas ? Statements.ifWritable(writes) : writes;
+                List<Statements.Step> steps = statements.of(batch, transaction);
                 boolean marker =
                     SqlTable.of(batch.keys().get(batch.firstWrite(transaction))) == SqlTable.MARKER;
                 Nodes.Node node = route.nodes.next();
                 if (route.equals(own)) {
                   answers.sentTo(transaction, node.index);
                 }
-                return node.call(connection -> attempt(connection, steps, marker, outcome)) ? 1 : 0;
+                Runnable confined = () -> answers.confined(transaction);
+                return node.call(
+                        on -> attempt(on, bounds(node, on), steps, marker, outcome, confined))
+                    ? 1
+                    : 0;
               });
     }
     return CompletableFuture.allOf(tries).handle((done, failure) -> answers);
@@ -160,7 +174,7 @@ final class MariaWriter implements AutoCloseable {
     for (long from = range.from(); from < range.to(); from += FILL_ROWS) {
       String sql =
           statements.fill(new KeyRange(from, Math.min(range.to(), from + FILL_ROWS)), value);
-      node.call(connection -> insert(connection, sql));
+      node.call(connection -> insert(connection, bounds(node, connection), sql));
     }
   }
 
@@ -173,38 +187,54 @@ final class MariaWriter implements AutoCloseable {
     List.of(reads, fills).forEach(Pool::close);
   }
 
+  private TransactionBounds bounds(Nodes.Node node, Connection connection) throws SQLException {
+    TransactionBounds bounds = knownBounds.get(node);
+    if (bounds == null) {
+      bounds =
+          hasReplicas && new Grants(database).overridesReadOnly(connection)
+              ? TransactionBounds.ofSuperuser(database)
+              : TransactionBounds.PLAIN;
+      knownBounds.put(node, bounds);
+    }
+    return bounds;
+  }
+
   private boolean attempt(
       Connection connection,
+      TransactionBounds bounds,
       List<Statements.Step> steps,
       boolean marker,
-      Consumer<Commits.Status> outcome)
+      Consumer<Commits.Status> outcome,
+      Runnable confined)
       throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      if (oneString || prepared(statement, steps)) {
+      if (oneString || prepared(statement, bounds, steps)) {
         outcome.accept(Commits.Status.UNKNOWN);
-        statement.execute(oneString ? Statements.oneString(steps) : commit);
+        statement.execute(oneString ? Statements.oneString(steps, bounds) : bounds.commit());
         outcome.accept(Commits.Status.COMMITTED);
         return true;
       }
     } catch (SQLException e) {
       if (e.getErrorCode() == GIVEN_UP) {
-        Sql.execute(connection, "ROLLBACK");
+        bounds.rollBack(connection);
         return false;
       }
       boolean lacksTable = database.lacksTable(connection, e);
-      if (!lacksTable && !REFUSALS.contains(e.getErrorCode()) && !isConfined(e)) {
+      if (isConfined(e)) {
+        confined.run();
+      } else if (!lacksTable && !REFUSALS.contains(e.getErrorCode())) {
         throw e;
       }
       outcome.accept(Commits.Status.REFUSED);
       if (lacksTable && marker) {
         // A cluster that lost everything must take a heartbeat, which is what proves the loss.
-        Sql.execute(connection, "ROLLBACK");
+        bounds.rollBack(connection);
         requireWritable(connection);
         new MariaSchema(database).create(connection, OptionalLong.empty());
       }
     }
-    Sql.execute(connection, "ROLLBACK");
+    bounds.rollBack(connection);
     requireWritable(connection);
     return false;
   }
@@ -231,9 +261,10 @@ final class MariaWriter implements AutoCloseable {
     }
   }
 
-  private static boolean prepared(Statement statement, List<Statements.Step> steps)
+  private static boolean prepared(
+      Statement statement, TransactionBounds bounds, List<Statements.Step> steps)
       throws SQLException {
-    statement.execute("START TRANSACTION");
+    statement.execute(bounds.begin());
     for (Statements.Step step : steps) {
       boolean holds =
           statement.execute(step.sql())
@@ -251,11 +282,14 @@ final class MariaWriter implements AutoCloseable {
   }
 
   /** Two nodes that fill the same rows at once conflict, and the second try finds them there. */
-  private boolean insert(Connection connection, String sql) throws SQLException {
+  private boolean insert(Connection connection, TransactionBounds bounds, String sql)
+      throws SQLException {
     requireWritable(connection);
     for (int tries = 1; ; tries++) {
       try {
-        Sql.execute(connection, sql);
+        for (String statement : List.of(bounds.begin(), sql, bounds.commit())) {
+          Sql.execute(connection, statement);
+        }
         return true;
       } catch (SQLException e) {
         if (!Set.of(CONFLICT, GIVEN_UP).contains(e.getErrorCode()) || tries == FILL_TRIES) {

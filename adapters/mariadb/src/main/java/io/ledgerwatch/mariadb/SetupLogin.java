@@ -8,6 +8,7 @@ import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,8 +19,14 @@ import java.util.UUID;
  * change nothing else, so the server itself confines the setup. It is also the definer of the
  * setup's triggers, routines, views and events, which therefore have only its privileges, whoever
  * calls them. It stays as long as they do, and is locked from before the setup's first statement.
+ *
+ * @param oneByOne the members on each of which it is made outside the binlog; none if replication
+ *     brings it to them
  */
-record SetupLogin(Database database) {
+record SetupLogin(Database database, List<MariaServer> oneByOne) {
+  private static final Duration LIMIT = Duration.ofMinutes(1);
+  private static final String UNLOGGED = "SET SESSION sql_log_bin = OFF";
+  private static final String TAKES_NO_CHANGE = "SELECT 1 FROM dual WHERE @@super_read_only";
 
   /** Refuses unless the session's login can make one. {@code beyond} is why one is needed. */
   void requireMaker(Connection connection, String beyond) throws SQLException {
@@ -32,8 +39,31 @@ record SetupLogin(Database database) {
     }
   }
 
-  /** Refuses if replication would not bring the login to this member. */
-  void requireReplicated(Connection connection, MariaServer member) throws SQLException {
+  /**
+   * Whether a MySQL member has a replica besides these servers. Nothing shows that replica's
+   * rights, and it stops for good at a {@code GRANT} that it may not apply.
+   */
+  static boolean hasOtherReplica(Connection connection, List<String> serverIds)
+      throws SQLException {
+    return !serverIds.containsAll(Sql.list(connection, row -> row.getString(1), "SHOW REPLICAS"));
+  }
+
+  /** Refuses if this member could not get the login. */
+  void requireReaches(Connection connection, MariaServer member) throws SQLException {
+    if (oneByOne.isEmpty()) {
+      requireReplicated(connection, member);
+    } else if (Sql.text(connection, TAKES_NO_CHANGE).isPresent()
+        || !new Grants(database).maySkipTheBinlog(connection)) {
+      throw new IllegalArgumentException(
+          ("store.options.setup: the run would make a login for the setup. That could stop a replica"
+                  + " which the plan does not list, so it would be kept out of the binlog, which %s does"
+                  + " not allow. List every replica, or use a login whose only right to change anything"
+                  + " is GRANT ALL ON %s.*")
+              .formatted(member.endpoint(), database.quoted()));
+    }
+  }
+
+  private void requireReplicated(Connection connection, MariaServer member) throws SQLException {
     Optional<String> setting = Filters.excludingLogins(connection, database.product());
     if (setting.isPresent()) {
       throw new IllegalArgumentException(
@@ -50,21 +80,23 @@ record SetupLogin(Database database) {
     String account = account(host);
     // Its start satisfies the servers' rules for passwords.
     String password = "AAAaaa111---" + UUID.randomUUID();
-    new MariaInventory(database).addLogin(connection, host);
+    new MariaInventory(database)
+        .addLogin(
+            connection,
+            oneByOne.isEmpty() ? MariaInventory.LOGIN : MariaInventory.UNLOGGED_LOGIN,
+            host);
     drop(connection, host);
-    Sql.execute(connection, "CREATE USER " + account + " IDENTIFIED BY '" + password + "'");
-    Sql.execute(connection, "GRANT ALL ON " + onlyTheRuns(connection) + ".* TO " + account);
+    change(connection, "CREATE USER " + account + " IDENTIFIED BY '" + password + "'");
+    change(connection, "GRANT ALL ON " + onlyTheRuns(connection) + ".* TO " + account);
     if (new Grants(database).mayShareReading(connection)) {
-      Sql.execute(connection, "GRANT SELECT ON *.* TO " + account);
+      change(connection, "GRANT SELECT ON *.* TO " + account);
     }
     return new Options.Login(user(), password);
   }
 
   /** The sessions that it has go on. */
   void lock(Connection connection) throws SQLException {
-    new MariaSchema(database)
-        .alterTables(
-            connection, "ALTER USER IF EXISTS " + account(host(connection)) + " ACCOUNT LOCK");
+    change(connection, "ALTER USER IF EXISTS " + account(host(connection)) + " ACCOUNT LOCK");
   }
 
   /** A server may give privileges to every login. */
@@ -115,12 +147,36 @@ record SetupLogin(Database database) {
   }
 
   void drop(Connection connection, String host) throws SQLException {
-    new MariaSchema(database).alterTables(connection, "DROP USER IF EXISTS " + account(host));
+    change(connection, "DROP USER IF EXISTS " + account(host));
   }
 
   /** Drops the one that was made for this session's host, whether or not its database is there. */
   void dropUnlisted(Connection connection) throws SQLException {
-    Sql.execute(connection, "DROP USER IF EXISTS " + account(host(connection)));
+    send(connection, "DROP USER IF EXISTS " + account(host(connection)));
+  }
+
+  /** Filters judge it by the current database. */
+  private void change(Connection source, String statement) throws SQLException {
+    Sql.execute(source, "USE " + database.quoted());
+    send(source, statement);
+  }
+
+  /** A member that has come to take no change at all keeps its locked login. */
+  private void send(Connection source, String statement) throws SQLException {
+    if (oneByOne.isEmpty()) {
+      Sql.execute(source, statement);
+    }
+    for (MariaServer member : oneByOne) {
+      member.once(
+          LIMIT,
+          on -> {
+            if (Sql.text(on, TAKES_NO_CHANGE).isEmpty()) {
+              Sql.execute(on, UNLOGGED);
+              Sql.execute(on, statement);
+            }
+            return true;
+          });
+    }
   }
 
   /** Each database has its own, in the 32 characters that MySQL allows. */

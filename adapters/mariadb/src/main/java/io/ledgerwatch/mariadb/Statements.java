@@ -9,7 +9,6 @@ import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.sql.SqlTable;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -37,10 +36,6 @@ record Statements(Database database, Style style) {
 
   /** From MariaDB 12, the setting is a word. */
   static final String WRITABLE = "concat(@@read_only) IN ('0', 'OFF')";
-
-  /** Only MariaDB can test and commit in one statement, so that no pause of ours comes between. */
-  static final String COMMIT_IF_WRITABLE =
-      "IF " + WRITABLE + " THEN COMMIT; ELSE SIGNAL SQLSTATE '45000'; END IF";
 
   /** Rows go in key order, so that transfers on one node never deadlock. */
   List<Step> of(Transactions batch, int transaction) {
@@ -86,21 +81,8 @@ record Statements(Database database, Style style) {
         .formatted(receipt, database.product().either("LOCK IN SHARE MODE", "FOR SHARE"));
   }
 
-  /** The same steps, which fail on a read-only member even for a login that may write there. */
-  static List<Step> ifWritable(List<Step> steps) {
-    List<Step> guarded = new ArrayList<>(steps);
-    int last = steps.size() - 1;
-    if (steps.get(last).mustMatch()) {
-      // Such a step ends in a condition, so this takes no round trip.
-      guarded.set(last, new Step(steps.get(last).sql() + " AND " + WRITABLE, true));
-    } else {
-      guarded.add(new Step(ASK + WRITABLE, true));
-    }
-    return guarded;
-  }
-
   /** The whole transaction. An error stops the string, so the server itself tests each match. */
-  static String oneString(List<Step> steps) {
+  static String oneString(List<Step> steps, TransactionBounds bounds) {
     return steps.stream()
         .map(
             step ->
@@ -111,7 +93,7 @@ record Statements(Database database, Style style) {
                     : step.mustMatch()
                         ? step.sql() + "; IF ROW_COUNT() = 0 THEN SIGNAL SQLSTATE '45000'; END IF"
                         : step.sql())
-        .collect(Collectors.joining("; ", "START TRANSACTION; ", "; COMMIT"));
+        .collect(Collectors.joining("; ", bounds.begin() + "; ", "; " + bounds.commit()));
   }
 
   String fill(KeyRange range, byte[] value) {

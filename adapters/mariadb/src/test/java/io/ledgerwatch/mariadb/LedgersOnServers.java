@@ -21,15 +21,18 @@ import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.mariadb.cluster.TendedCluster;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
-import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -401,9 +404,6 @@ abstract class LedgersOnServers extends ReplicatedServers {
   }
 
   @Test
-  @KnownIssue(
-      value = "a login needs no privilege to change its own password",
-      failsWith = "the login's password]\\s+expected: ")
   void aSetupLeavesItsLoginsPasswordAlone() throws IOException {
     change("GRANT ALL ON `our\\_run`.* TO " + TESTER);
     String stored = "SELECT hex(authentication_string) FROM mysql.user WHERE user = 'tester'";
@@ -417,6 +417,86 @@ abstract class LedgersOnServers extends ReplicatedServers {
 
     assertThat(ask(stored)).as("the login's password").isEqualTo(before);
     assertThat(refusal).isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void aPasswordThatAPreparedStatementChangesIsPutBack() throws IOException {
+    change("GRANT ALL ON our_run.* TO " + TESTER);
+    String set = "SET /* anew */ PASSWORD = " + product.either("PASSWORD('another')", "'another'");
+    StoreSettings plan =
+        withSetup("tester", ACCOUNTS + "PREPARE s FROM \"" + set + "\"// EXECUTE s");
+
+    assertThatThrownBy(() -> adapter.claim(plan, NEEDS)).hasMessageContaining("has been put back");
+    assertThat(adapter.members(as("tester"))).hasSize(3);
+    assertThat(ask("SHOW DATABASES")).doesNotContain("our_run");
+  }
+
+  @Test
+  void whatASetupWasMakingWhenItsRunWasKilledGoes() throws IOException {
+    String stalls =
+        """
+        CREATE PROCEDURE more() BEGIN CREATE TABLE half (id int PRIMARY KEY); DO sleep(50); END//
+        CALL more()""";
+    StoreSettings plan = withSetup("admin", ACCOUNTS + stalls);
+    Database database = Database.of(product, plan);
+    finished(as("admin"));
+    change("USE our_run", "DROP TABLE account, receipt, marker");
+    try (Connections sessions = cluster.admin(0).connections(LIMIT)) {
+      Connection script = sessions.take();
+      Connection keeper = sessions.take();
+      FutureTask<?> setup =
+          new FutureTask<>(
+              () -> {
+                new MariaSchema(database).expectSetup(keeper);
+                MariaSetup.of(database).orElseThrow().run(script, keeper);
+                return true;
+              });
+      new Thread(setup).start();
+      String sleeper = "SELECT id FROM information_schema.processlist WHERE info = 'DO sleep(50)'";
+      TendedCluster.await("the setup", () -> !ask(sleeper).isEmpty());
+      Connections.discard(keeper);
+      change("KILL " + ask(sleeper).get(0), "CREATE TABLE our_run.theirs (id int PRIMARY KEY)");
+      assertThatThrownBy(setup::get).hasCauseInstanceOf(SQLException.class);
+    }
+
+    adapter.remove(plan);
+
+    assertThat(ask("SHOW TABLES FROM our_run")).containsExactly("theirs");
+  }
+
+  @Test
+  void aSuperusersCommitThatMeetsASwitchoverIsRolledBack() throws Exception {
+    String transfer =
+        """
+        CREATE FUNCTION transfer(k text, payer bigint, payee bigint, amount bigint) RETURNS boolean
+          RETURN get_lock('turn', 50) AND release_lock('turn')""";
+    StoreSettings plan = finished(withSetup("admin", ACCOUNTS + transfer));
+    String waiting = "SELECT 1 FROM information_schema.processlist WHERE state RLIKE '%s'";
+    try (Store ledger = adapter.open(plan);
+        Connections sessions = cluster.admin(0).connections(LIMIT);
+        Connection manager = sessions.take()) {
+      Sql.execute(manager, "DO get_lock('turn', 50)");
+      CompletableFuture<Commits.Status> paid = CompletableFuture.supplyAsync(() -> pay(ledger, 5));
+      TendedCluster.await("the transfer", () -> !ask(waiting.formatted("User lock")).isEmpty());
+      // Setting read_only takes the same lock, for an instant.
+      Sql.execute(manager, "FLUSH TABLES WITH READ LOCK");
+      Sql.execute(manager, "DO release_lock('turn')");
+      TendedCluster.await(
+          "its commit", () -> !ask(waiting.formatted("(commit|read|backup) lock")).isEmpty());
+      Commits.Status outcome =
+          cluster.untended(
+              () -> {
+                Sql.execute(manager, "SET GLOBAL read_only = ON");
+                Sql.execute(manager, "UNLOCK TABLES");
+                return paid.join();
+              });
+
+      assertThat(outcome).isEqualTo(Commits.Status.REFUSED);
+      assertThat(ask("SELECT id FROM our_run.receipt")).isEmpty();
+    } finally {
+      change("SET GLOBAL read_only = OFF");
+      adapter.remove(plan);
+    }
   }
 
   private CheckRows check(StoreSettings plan, Store ledger, String text) {

@@ -7,6 +7,7 @@ import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.mariadb.cluster.TendedCluster;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import java.sql.SQLException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,6 +159,30 @@ class MysqlReplicasTest extends LedgersOnServers {
       sql(2, "RESET REPLICA ALL FOR CHANNEL 'idle'");
       sql(0, "DROP USER applier");
     }
+  }
+
+  @Test
+  void noLoginIsSentToAReplicaThatThePlanDoesNotList(@TempDir Path dir) throws IOException {
+    Path setup =
+        Files.writeString(
+            dir.resolve("bank.sql"),
+            "CREATE TABLE account (id bigint PRIMARY KEY, balance bigint)");
+    StoreSettings all = asAdmin("apart", dir).withOptions(Map.of("setup", setup.toString()));
+    IntFunction<StoreSettings> first =
+        count ->
+            new StoreSettings(all.endpoints().subList(0, count), "apart", false, all.options());
+    Connections.Work<Boolean> hasLogin =
+        on -> Sql.text(on, "SELECT 1 FROM mysql.db WHERE db = 'apart'").isPresent();
+
+    adapter.claim(first.apply(1), NEEDS);
+    newest(2);
+    assertThat(cluster.admin(0).once(LIMIT, hasLogin)).isTrue();
+    assertThat(cluster.admin(2).once(LIMIT, hasLogin)).isFalse();
+    adapter.remove(first.apply(1));
+    assertThat(cluster.admin(0).once(LIMIT, hasLogin)).isFalse();
+    // The second member has super_read_only.
+    assertThatThrownBy(() -> adapter.claim(first.apply(2), NEEDS))
+        .hasMessageContaining("List every replica");
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -150,7 +151,12 @@ public final class TendedCluster implements AutoCloseable {
     ports.close();
   }
 
-  private void tend() {
+  /** Takes a step during which the operator undoes nothing. */
+  public synchronized <T> T untended(Callable<T> step) throws Exception {
+    return step.call();
+  }
+
+  private synchronized void tend() {
     try {
       local.tend(settings);
     } catch (StoreException memberIsDown) {

@@ -1,0 +1,37 @@
+package io.ledgerwatch.mariadb;
+
+import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlTable;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/** The statements that begin and end a transaction, so that no read-only member commits it. */
+record TransactionBounds(String begin, String commit, List<String> rollback) {
+  /** For a login whose commits the server itself refuses there. */
+  static final TransactionBounds PLAIN =
+      new TransactionBounds("START TRANSACTION", "COMMIT", List.of("ROLLBACK"));
+
+  /** The error for a setting's wrong value, with which {@link #ofSuperuser} declines to commit. */
+  static final int DECLINED = 1231;
+
+  /**
+   * For a login that may override {@code read_only}. Turning {@code autocommit} on commits, and is
+   * the only way in which both servers test and commit in one statement. The setting cannot change
+   * during a statement that locks a table for update, though it locks no row.
+   */
+  static TransactionBounds ofSuperuser(Database database) {
+    return new TransactionBounds(
+        "SET autocommit = 0",
+        "SET @@autocommit = (SELECT count(*) + if(%s, 1, -1) FROM %s WHERE false FOR UPDATE)"
+            .formatted(Statements.WRITABLE, database.name(SqlTable.MARKER)),
+        List.of("ROLLBACK", "SET autocommit = 1"));
+  }
+
+  void rollBack(Connection connection) throws SQLException {
+    for (String statement : rollback) {
+      Sql.execute(connection, statement);
+    }
+  }
+}
