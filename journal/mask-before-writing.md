@@ -30,7 +30,7 @@ An adapter's program dies with its parent, so it has a plain pipe, masked line b
 
 ## What it costs
 
-Output after the launcher's death is in no log, nor are the last 25 ms before a SIGKILL. A process that lives on keeps filling a file that no listing shows.
+Output after the launcher's death is in no log, nor are the last 25 ms before a SIGKILL. What a process that lives on prints is [discarded](bugs/hidden-file-filled-the-disk.md).
 The file is emptied at 8 MB, and a write that falls between the last read and that moment is lost, as when a log is set aside.
 
 Tests: `MaskTest`, `SpoolTest`, `HungProgramTest`, `BadAdapterTest`, `SecretsIT`.

@@ -122,6 +122,14 @@ public interface StoreAdapter {
    */
   List<String> claim(StoreSettings settings, Needs needs);
 
+  /**
+   * Whether it runs a program of the user's even to {@link #validate}, which {@code check} must
+   * not.
+   */
+  default boolean startsAProgram(StoreSettings settings) {
+    return false;
+  }
+
   /** Called after {@link #claim}. Refuses a query that the store cannot prepare, or that writes. */
   default void prepareCheck(StoreSettings settings, CheckQuery query) {}
 

@@ -40,10 +40,15 @@ public final class RemoteAdapter implements StoreAdapter {
     return EnumSet.allOf(Style.class);
   }
 
+  @Override
+  public boolean startsAProgram(StoreSettings settings) {
+    return RemoteOptions.of(settings.options()).command() != null;
+  }
+
   /** An adapter at a URL is not asked, since this must work with no connection. */
   @Override
   public void validate(StoreSettings settings, Needs needs) {
-    if (RemoteOptions.of(settings.options()).command() != null) {
+    if (startsAProgram(settings)) {
       links.use(settings, calls -> validate(calls, settings, needs));
     }
   }

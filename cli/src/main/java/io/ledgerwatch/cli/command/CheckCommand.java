@@ -7,6 +7,7 @@ import io.ledgerwatch.cli.plan.Placement;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.Units;
+import io.ledgerwatch.cli.store.Adapters;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
@@ -31,7 +32,7 @@ public final class CheckCommand implements Runnable {
   @Override
   public void run() {
     Plan plan = arguments.file().plan();
-    Preflight.check(plan);
+    Preflight.checkStartingNothing(plan);
     if (effective) {
       System.out.writeBytes(plan.toToml().getBytes(StandardCharsets.UTF_8));
       System.out.flush();
@@ -63,6 +64,9 @@ public final class CheckCommand implements Runnable {
     }
     if (plan.store().traits().hasEndpoints()) {
       System.out.println("The members of " + plan.store().kind() + " are not counted.");
+    }
+    if (Adapters.startsAProgram(plan.store())) {
+      System.out.println("The adapter's command was not started. `ledgerwatch doctor` tries it.");
     }
   }
 

@@ -32,9 +32,23 @@ public final class Preflight {
 
   private Preflight() {}
 
-  /** Makes every check of a run that needs no process and no connection. */
+  /** Makes every check of a run that needs no node and no connection. */
   public static void check(Plan plan) {
     checkPlan(plan);
+    checkLayout(plan);
+  }
+
+  /**
+   * The same, less what only an adapter's program can tell, such as its throwaway cluster's nodes.
+   */
+  public static void checkStartingNothing(Plan plan) {
+    checkPlan(plan, false);
+    if (!plan.store().endpoints().isEmpty() || !Adapters.startsAProgram(plan.store())) {
+      checkLayout(plan);
+    }
+  }
+
+  private static void checkLayout(Plan plan) {
     try (Ports ports = new Ports();
         RunStore store = RunStore.of(plan, new RunFolder(Path.of("runs", "check")), ports)) {
       checkFaults(plan, store, plan.fleet() == null);
@@ -74,9 +88,13 @@ public final class Preflight {
   }
 
   static void checkPlan(Plan plan) {
+    checkPlan(plan, true);
+  }
+
+  private static void checkPlan(Plan plan, boolean mayStartPrograms) {
     Secrets.learn(plan);
     TypedSecrets.refuseInCommands(plan, KnownSecrets.ofProcess());
-    Adapters.validate(plan);
+    Adapters.validate(plan, mayStartPrograms);
     AuditTime.refusal(plan)
         .ifPresent(
             why -> {

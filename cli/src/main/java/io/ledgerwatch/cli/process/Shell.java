@@ -61,6 +61,7 @@ public final class Shell {
       Duration limit,
       BooleanSupplier cutShort) {
     ProcessBuilder builder = builder(script, arguments).redirectOutput(outputFor(log));
+    builder.command().addAll(0, Drain.WRITER);
     builder.environment().putAll(variables);
     try {
       OptionalInt status = statusOf(builder.start(), limit, cutShort);
@@ -119,7 +120,7 @@ public final class Shell {
     try {
       Spool spool = Spool.of(log);
       Files.setPosixFilePermissions(log, PosixFilePermissions.fromString("rw-------"));
-      return ProcessBuilder.Redirect.appendTo(spool.link().toFile());
+      return ProcessBuilder.Redirect.appendTo(spool.drainedLink().toFile());
     } catch (IOException e) {
       LOG.warn("A command's output is not kept, as {} cannot be written", log);
       return ProcessBuilder.Redirect.DISCARD;

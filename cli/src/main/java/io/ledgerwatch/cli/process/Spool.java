@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +54,7 @@ final class Spool {
   private final Path link;
   private final Mask mask = new Mask(KnownSecrets.ofProcess());
   private long copied;
+  private @Nullable Drain drain;
 
   /** The last bytes that were copied. */
   private byte[] last = new byte[0];
@@ -98,6 +100,14 @@ final class Spool {
     return link;
   }
 
+  /** The same for a user's command, which must begin with {@link Drain#WRITER}. */
+  synchronized Path drainedLink() throws IOException {
+    if (drain == null) {
+      drain = new Drain(link);
+    }
+    return link;
+  }
+
   private synchronized void settle() {
     copy();
     write(mask.settle());
@@ -108,6 +118,9 @@ final class Spool {
         file) {
       settle();
       file.setLength(0);
+      if (drain != null) {
+        drain.begin();
+      }
     }
   }
 

@@ -30,20 +30,37 @@ public final class Adapters {
     return asking(subject(follower), () -> loader(store).adapter(follower.kind()));
   }
 
+  /** Whether its adapter can be asked nothing without starting a program of the user's. */
+  public static boolean startsAProgram(Plan.Store store) {
+    return asking("store", () -> of(store).startsAProgram(store.settings()));
+  }
+
   /** Refuses a plan for all that its adapters can tell without a connection. */
-  public static void validate(Plan plan) {
+  public static void validate(Plan plan, boolean mayStartPrograms) {
     Plan.Store store = plan.store();
     StoreAdapter adapter = of(store);
     telling("store", () -> checkStyle(store, adapter));
     if (!plan.checks().isEmpty() && !adapter.takesChecks()) {
       throw new UsageException("checks: the store \"" + store.kind() + "\" cannot run queries");
     }
-    telling("store", () -> adapter.validate(store.settings(), plan.needs()));
+    telling("store", () -> validate(adapter, store.settings(), plan.needs(), mayStartPrograms));
     // Ledgerwatch writes nothing to a follower, so no quota of its can be too small for the run.
     StoreAdapter.Needs nothing = new StoreAdapter.Needs(2, 1, Duration.ZERO, Duration.ZERO);
     for (Follower follower : plan.followers()) {
       StoreSettings settings = follower.settings();
-      telling(subject(follower), () -> of(store, follower).validate(settings, nothing));
+      telling(
+          subject(follower),
+          () -> validate(of(store, follower), settings, nothing, mayStartPrograms));
+    }
+  }
+
+  private static void validate(
+      StoreAdapter adapter,
+      StoreSettings settings,
+      StoreAdapter.Needs needs,
+      boolean mayStartPrograms) {
+    if (mayStartPrograms || !adapter.startsAProgram(settings)) {
+      adapter.validate(settings, needs);
     }
   }
 

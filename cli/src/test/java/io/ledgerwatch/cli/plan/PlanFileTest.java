@@ -162,8 +162,10 @@ class PlanFileTest {
     assertThat(plan.checks())
         .containsExactly(new CheckQuery("a", "select '?'; -- b\n", Duration.ofMinutes(48)));
     assertThat(text(plan.toToml()).plan()).isEqualTo(plan);
-    assertThatThrownBy(() -> Adapters.validate(plan)).hasMessageContaining("style \"custom\"");
-    assertThatThrownBy(() -> Adapters.validate(text("checks = [{name = 'a', query = 'b'}]").plan()))
+    assertThatThrownBy(() -> Adapters.validate(plan, true))
+        .hasMessageContaining("style \"custom\"");
+    assertThatThrownBy(
+            () -> Adapters.validate(text("checks = [{name = 'a', query = 'b'}]").plan(), true))
         .hasMessageContaining("cannot run queries");
   }
 

@@ -66,6 +66,24 @@ class SpoolTest {
   }
 
   @Test
+  void whatALeftProcessWritesAfterTheRunTakesNoRoom() throws IOException {
+    run(
+        """
+        cd "$2"
+        for i in $(seq 1000); do [ -e over ] || sleep 0.05; done && {
+          echo late
+          for i in $(seq 400); do [ -s /proc/self/fd/1 ] && sleep 0.05; done
+          stat -L -c %s /proc/self/fd/3 3>&1 >size.new && mv size.new size
+        } &""");
+
+    supervisor.close();
+    Files.createFile(dir.resolve("over"));
+
+    await().atMost(Program.PATIENCE).until(() -> Files.exists(dir.resolve("size")));
+    assertThat(dir.resolve("size")).hasContent("0");
+  }
+
+  @Test
   void aCommandThatOpensItsOutputAgainLosesNoEarlierLineAndShowsNoPartOfASecret() {
     run("echo first");
     run("echo \"is $1\" >/dev/stderr");
