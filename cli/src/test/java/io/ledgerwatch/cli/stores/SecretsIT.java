@@ -41,7 +41,7 @@ class SecretsIT {
   /** It shows every secret, and ends with its own. */
   private static final String BLURT =
       """
-      env | grep 's3c[r]3t'; cat password; echo
+      env | grep 's3c[r]3t'; cat password token; echo
       printf '%190s%s\\n' blurted "$LEDGERWATCH_STORE_PASSWORD"
       echo fetched-$((6 * 7))
       exit 1""";
@@ -76,6 +76,7 @@ class SecretsIT {
             "DATABASE_URL",
             "postgresql://me:" + WORD + "-in-a-url@db/x");
     Files.writeString(dir.resolve("password"), "\uFEFF" + PASSWORD + "\r\n");
+    Files.writeString(dir.resolve("token"), WORD + "-expired");
     try (OwnEtcd store = secured()) {
       Files.writeString(
           dir.resolve("plan.toml"),
@@ -100,7 +101,10 @@ class SecretsIT {
       String hook = "campaign plan.toml --set hooks.on_violation=login:" + PASSWORD;
       shown += ledgerwatch(planted, hook).expect(2);
       Set<String> commandLines = new HashSet<>();
-      String run = "run plan.toml --out run --set store.options.password_file=" + dir + "/password";
+      String files =
+          " --set store.options.password_file=%s/password --set store.options.token_file=%1$s/token"
+              .formatted(dir);
+      String run = "run plan.toml --out run" + files;
       try (Program launcher = ledgerwatch(planted, run)) {
         await()
             .atMost(Duration.ofMinutes(3))
@@ -115,6 +119,11 @@ class SecretsIT {
         shown += launcher.expect(1);
       }
 
+      // Its store is never ready, so no fault is added to the plan's own.
+      String campaign =
+          "campaign plan.toml --seeds 1..1 --out night --set store.commands.pause=: --set store.commands.resume=: --set store.commands.ready=/bin/false";
+      shown += ledgerwatch(planted, campaign + files).expect(1);
+
       assertThat(shown).contains("member-1.log").doesNotContain(WORD, FETCHED);
       assertThat(commandLines)
           .anyMatch(line -> line.contains("auditor"))
@@ -125,6 +134,7 @@ class SecretsIT {
           .contains("later ***", "blurted***", FETCHED);
       assertThat(dir.resolve("run/evidence/violation-1.zip")).exists();
       expectNoSecretIn(dir.resolve("run"));
+      expectNoSecretIn(dir.resolve("night"));
     }
   }
 
