@@ -119,10 +119,13 @@ class SecretsIT {
         shown += launcher.expect(1);
       }
 
-      // Its store is never ready, so no fault is added to the plan's own.
-      String campaign =
-          "campaign plan.toml --seeds 1..1 --out night --set store.commands.pause=: --set store.commands.resume=: --set store.commands.ready=/bin/false";
-      shown += ledgerwatch(planted, campaign + files).expect(1);
+      Files.writeString(
+          dir.resolve("unready.toml"),
+          PLAN.formatted(store.address())
+              + "pass.max_pause = '2s'\nstore.commands = {pause = ':', resume = ':', ready = '''%s'''}"
+                  .formatted(BLURT));
+      shown +=
+          ledgerwatch(planted, "campaign unready.toml --seeds 1 --out night" + files).expect(3);
 
       assertThat(shown).contains("member-1.log").doesNotContain(WORD, FETCHED);
       assertThat(commandLines)
@@ -134,6 +137,7 @@ class SecretsIT {
           .contains("later ***", "blurted***", FETCHED);
       assertThat(dir.resolve("run/evidence/violation-1.zip")).exists();
       expectNoSecretIn(dir.resolve("run"));
+      assertThat(dir.resolve("night/seed-1/logs/ready.log")).content().contains("blurted***");
       expectNoSecretIn(dir.resolve("night"));
     }
   }
