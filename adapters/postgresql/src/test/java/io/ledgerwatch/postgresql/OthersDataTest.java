@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.testing.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -146,5 +148,25 @@ class OthersDataTest extends OnASharedServer {
     }
     ADAPTER.release(settings);
     return settings;
+  }
+
+  @Test
+  @KnownIssue(
+      value = "the store cannot tell which run a write is from",
+      failsWith = "the late write]\\s+expected: REFUSED\\s+but was: COMMITTED")
+  void aWriteThatOutlastsItsRunDoesNotReachTheNext() {
+    StoreSettings settings = server.settings("outlasted");
+    ADAPTER.claim(settings, TestCluster.NEEDS);
+    try (Bank stopped = new Bank(ADAPTER.open(settings))) {
+      stopped.insist(OwnLedger.slot(0), "1");
+      ADAPTER.release(settings);
+      ADAPTER.claim(settings, TestCluster.NEEDS);
+
+      assertThat(stopped.put(OwnLedger.slot(1), null, "1"))
+          .as("the late write")
+          .isEqualTo(Commits.Status.REFUSED);
+    } finally {
+      ADAPTER.remove(settings);
+    }
   }
 }

@@ -10,6 +10,7 @@ import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.history.WalSource;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.testing.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -87,8 +88,37 @@ class WalReadersTest {
     }
   }
 
+  /** It is shown on the subscriber, so that the primary is left for the next test. */
   @Test
   @Order(3)
+  @KnownIssue(
+      value = "a server does not shut down until each reader has answered or is dropped",
+      failsWith = "(?s)the shutdown's log.*not to contain:\\s+\"replication timeout")
+  void aReaderThatIsPausedHoldsUpNoShutdown() throws Exception {
+    Path pidFile = cluster.data(TestCluster.SUBSCRIBER).resolve("postmaster.pid");
+    Path log = dir.resolve(TestCluster.SUBSCRIBER + ".log");
+    try (Members alone = new Members(cluster.follower());
+        WalSource own = new WalSource(alone, false)) {
+      // So that it is not dropped before the shutdown begins.
+      alone.primary().noteBusySender();
+      try (Feed unused = own.feed(own.newest())) {
+        String postmaster = Files.readAllLines(pidFile).get(0);
+        int logged = Files.readString(log).length();
+        new ProcessBuilder("sh", "-c", "kill -INT " + postmaster).start().waitFor();
+
+        assertThat(
+                soon()
+                    .until(
+                        () -> Files.readString(log).substring(logged),
+                        said -> said.contains("system is shut down")))
+            .as("the shutdown's log")
+            .doesNotContain("replication timeout");
+      }
+    }
+  }
+
+  @Test
+  @Order(4)
   void aReaderWhoseAuditIsBehindLetsAServerShutDown() throws Exception {
     try (Feed feed = source.feed(source.newest())) {
       String postmaster = Files.readAllLines(cluster.data(0).resolve("postmaster.pid")).get(0);

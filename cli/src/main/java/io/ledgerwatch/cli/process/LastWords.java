@@ -6,11 +6,11 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** What a program logs as it dies. */
-public final class LastWords {
-  public static final int LINES_SEARCHED = 4000;
+final class LastWords {
+  private static final int LINES_QUOTED = 5;
 
   /** Lines that a program prints only as it dies, ahead of its stacks or its usage. */
-  public static final Pattern ALARM =
+  private static final Pattern ALARM =
       Pattern.compile(
           "^(panic|fatal error|SIG[A-Z]+): |^flag provided|\"(s\":\"F|level\":\"(panic|fatal))\""
               + "|PANIC: |got signal \\d");
@@ -24,9 +24,7 @@ public final class LastWords {
 
   /** Whether a crash's note, or the alarm in a log after an offset, tells of damaged files. */
   static boolean blameFiles(String note, Path log, long offset) {
-    // A log that has grown too long starts again.
-    long from = offset > log.toFile().length() ? 0 : offset;
-    List<String> lines = Shell.lastLines(log, from, LINES_SEARCHED);
+    List<String> lines = lines(log, offset);
     return DAMAGE.matcher(note.replace(log.toString(), "")).find()
         || IntStream.range(0, lines.size())
             .filter(index -> ALARM.matcher(lines.get(index)).find())
@@ -34,5 +32,21 @@ public final class LastWords {
             .mapToObj(alarm -> lines.subList(Math.max(0, alarm - LINES_BEFORE), alarm + 1))
             .flatMap(List::stream)
             .anyMatch(DAMAGE.asPredicate());
+  }
+
+  /** Of a log after an offset, the lines from the first alarm on, or else the last few. */
+  static List<String> quote(Path log, long offset) {
+    List<String> lines = lines(log, offset);
+    List<String> fromAlarm =
+        lines.stream().dropWhile(ALARM.asPredicate().negate()).limit(LINES_QUOTED).toList();
+    return fromAlarm.isEmpty()
+        ? lines.subList(Math.max(0, lines.size() - LINES_QUOTED), lines.size())
+        : fromAlarm;
+  }
+
+  /** A log that has grown too long starts again. */
+  private static List<String> lines(Path log, long offset) {
+    return Shell.lastLines(
+        log, offset > log.toFile().length() ? 0 : offset, Supervisor.MAX_LOG_BYTES);
   }
 }

@@ -269,6 +269,11 @@ public final class NodeProcess {
             loggedBefore);
   }
 
+  /** The lines of its latest life that best say how that ended. */
+  public List<String> lastWords() {
+    return LastWords.quote(folder.log(node.name()), loggedBefore);
+  }
+
   /** What to tell the user if it has failed by itself, rather than been killed. */
   public synchronized Optional<String> crash() {
     return ownEnd().filter(any -> !refusedDamage());

@@ -142,17 +142,17 @@ public final class Shell {
 
   /** The last few lines of a log that are not blank. */
   public static List<String> lastLines(Path log, int count) {
-    return lastLines(log, 0, count);
+    List<String> lines = lastLines(log, 0, count * QUOTED_BYTES);
+    return lines.subList(Math.max(0, lines.size() - count), lines.size());
   }
 
-  /** The same, of those after an offset. */
-  static List<String> lastLines(Path log, long offset, int count) {
+  /** Those in its last so many bytes, and after an offset. */
+  static List<String> lastLines(Path log, long offset, int bytes) {
     Spool.settle(log);
     try (InputStream in = Files.newInputStream(log)) {
-      in.skipNBytes(Math.max(offset, Files.size(log) - (long) count * QUOTED_BYTES));
-      String text = new String(in.readNBytes(count * QUOTED_BYTES), StandardCharsets.UTF_8);
-      List<String> lines = text.lines().filter(line -> !line.isBlank()).toList();
-      return lines.subList(Math.max(0, lines.size() - count), lines.size());
+      in.skipNBytes(Math.max(offset, Files.size(log) - bytes));
+      String text = new String(in.readNBytes(bytes), StandardCharsets.UTF_8);
+      return text.lines().filter(line -> !line.isBlank()).toList();
     } catch (IOException e) {
       return List.of();
     }

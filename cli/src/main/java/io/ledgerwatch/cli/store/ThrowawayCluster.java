@@ -156,10 +156,10 @@ final class ThrowawayCluster implements AutoCloseable {
       if (process.crash().isPresent()) {
         throw new UsageException(
             "store: %s did not start.%s"
-                .formatted(process.node().name(), StoreCrashes.logEnd(folder, process)));
+                .formatted(process.node().name(), StoreCrashes.logEnd(process)));
       }
     }
-    Adapters.telling("store", () -> rethrow(folder, formed, processes.get(0)));
+    Adapters.telling("store", () -> rethrow(formed, processes.get(0)));
     // Setting the cluster up is not under test, so no loss of power may undo it.
     for (String node : byNode.keySet()) {
       Disks.sync(folder, node);
@@ -199,14 +199,14 @@ final class ThrowawayCluster implements AutoCloseable {
    * A refused run leaves no logs, so the message has the end of one, unless it blames a key of the
    * plan.
    */
-  private static void rethrow(RunFolder folder, CompletableFuture<Void> formed, NodeProcess first) {
+  private static void rethrow(CompletableFuture<Void> formed, NodeProcess first) {
     try {
       formed.join();
     } catch (CompletionException e) {
       if (e.getCause() instanceof IllegalArgumentException refusal
           && !String.valueOf(refusal.getMessage()).startsWith("store.")) {
         throw new IllegalArgumentException(
-            refusal.getMessage() + StoreCrashes.logEnd(folder, first), refusal);
+            refusal.getMessage() + StoreCrashes.logEnd(first), refusal);
       }
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
