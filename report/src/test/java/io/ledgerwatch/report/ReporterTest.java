@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.report.view.RunResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -141,5 +142,18 @@ class ReporterTest {
 
     assertThat(ReportJson.MAPPER.writeValueAsString(report)).doesNotContain("Tr0ub-4dor");
     assertThat(report.violations().get(0).lookups()).contains("quagga db://me:[hidden]@h/quagga");
+  }
+
+  @Test
+  void aCampaignCountsTheFaultsThatAReportHasNoRoomFor() {
+    FakeRun busy = new FakeRun().serve(2000, 10, 2000);
+    for (int number = 1; number <= 700; number++) {
+      String action = number <= 100 ? "pause" : "kill";
+      busy.reporter.fault(
+          new AppliedFault(number, action, List.of("log-1"), number, number + 1L, ""));
+    }
+
+    assertThat(RunResult.of("seed-1", 1, busy.pass(), false, 0).faults())
+        .isEqualTo(Map.of("pause", 100L, "kill", 600L));
   }
 }

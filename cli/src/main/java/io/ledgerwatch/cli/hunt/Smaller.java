@@ -3,10 +3,12 @@ package io.ledgerwatch.cli.hunt;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.report.AppliedFault;
+import io.ledgerwatch.report.Reporter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -37,7 +39,13 @@ final class Smaller {
         applied.stream()
             .filter(one -> one.atMillis() <= moment.toMillis())
             .map(AppliedFault::number)
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(HashSet::new));
+    if (applied.size() >= Reporter.MAX_EVENTS) {
+      // The report has dropped the earliest.
+      IntStream.rangeClosed(1, plan.faults().size())
+          .filter(number -> applied.stream().noneMatch(one -> one.number() == number))
+          .forEach(struck::add);
+    }
     int reached =
         IntStream.rangeClosed(1, plan.faults().size())
             .filter(

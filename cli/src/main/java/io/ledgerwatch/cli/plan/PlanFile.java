@@ -22,6 +22,7 @@ import tools.jackson.dataformat.toml.TomlMapper;
 public final class PlanFile {
   static final TomlMapper TOML = new TomlMapper();
   private static final Pattern PASTED = Pattern.compile("[\\u00a0\\u2018-\\u201d]");
+  private static final Pattern ENDS_A_VALUE = Pattern.compile("([\\]}]|\"{3}|'{3})\\s*(#|$)");
   private static final Pattern BARE_TEXT =
       Pattern.compile("([\\w.-]+)\\s*=\\s*([\\w/][^\"'#=,\\[{]*?)\\s*(#.*)?");
 
@@ -157,6 +158,9 @@ public final class PlanFile {
   /** A value of several lines belongs to the line where it began. */
   private JsonNode start(List<String> lines, int least) {
     for (int count = least; count < lines.size(); count++) {
+      if (count > least && !ENDS_A_VALUE.matcher(lines.get(count - 1)).find()) {
+        continue;
+      }
       try {
         return TOML.readTree(String.join("\n", lines.subList(0, count)));
       } catch (JacksonException insideAValue) {

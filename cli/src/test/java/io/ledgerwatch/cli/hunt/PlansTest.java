@@ -9,6 +9,7 @@ import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.report.AppliedFault;
+import io.ledgerwatch.report.Reporter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -177,6 +178,25 @@ class PlansTest {
     assertThat(PlanFile.of("smaller", cut.toToml()).plan().faults())
         .extracting(fault -> fault.at().toSeconds())
         .containsExactly(1L, 10L, 19L, 28L);
+  }
+
+  @Test
+  void aChainedFaultStaysThoughLaterOnesPushedItOutOfTheReport() {
+    Plan plan =
+        PlanFile.quick()
+            .set("duration=600s")
+            .set(
+                """
+                faults=[{at='1s', action='pause', target='log-1', for='1s'}, \
+                {after='previous', at='1s', action='kill', target='log-2', for='1s'}]""")
+            .plan();
+    List<AppliedFault> listed =
+        IntStream.range(0, Reporter.MAX_EVENTS)
+            .mapToObj(i -> new AppliedFault(90 + i, "pause", List.of("log-3"), 9000 + i, null, ""))
+            .toList();
+
+    assertThat(Smaller.until(plan, Duration.ofSeconds(60), listed).faults())
+        .isEqualTo(plan.faults());
   }
 
   @Test

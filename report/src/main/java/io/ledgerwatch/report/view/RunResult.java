@@ -1,7 +1,7 @@
 package io.ledgerwatch.report.view;
 
 import io.ledgerwatch.audit.Verdict;
-import io.ledgerwatch.report.AppliedFault;
+import io.ledgerwatch.report.Recovery;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.RunFigures;
 import io.ledgerwatch.report.Violation;
@@ -61,9 +61,7 @@ public record RunResult(
             .orElse(null),
         first.map(Violation::summary).orElse(Summary.headline(report)),
         report.ended() ? report.missedObjectives() : List.of(),
-        report.faults().stream()
-            .collect(
-                Collectors.groupingBy(AppliedFault::action, TreeMap::new, Collectors.counting())),
+        actions(report),
         mayElect
             ? report.story().leadersBySet().stream()
                 .mapToLong(leads -> Elections.in(leads, report.faults()))
@@ -88,5 +86,15 @@ public record RunResult(
 
   public int exitStatus() {
     return Report.exitStatus(verdict, !missedObjectives.isEmpty());
+  }
+
+  /** The kinds count every fault, also those that the report does not list. */
+  private static Map<String, Long> actions(Report report) {
+    return report.recovery().kinds().stream()
+        .collect(
+            Collectors.groupingBy(
+                kind -> kind.kind().split(" ", 2)[0],
+                TreeMap::new,
+                Collectors.summingLong(Recovery.OfKind::faults)));
   }
 }
