@@ -136,26 +136,16 @@ record Event(
         && !entry.getKey().accounts().isEmpty();
   }
 
-  /**
-   * Whether a step has no place on the members only because of another anomaly of its copy: its
-   * transfer is misplaced, or a skipped commit never made the slot that its receipt would update.
-   */
+  /** Whether a step has no place on the members only because its copy misplaced its transfer. */
   private static boolean unplaces(Anomaly cause, Map.Entry<Anomaly, Filing> entry) {
-    if (!(entry.getValue().exhibit() instanceof Exhibit.Step step)
-        || step.position() == step.commit()
-        || !cause.copies().contains(step.copy())
-        || cause.transfers().isEmpty()) {
-      return false;
-    }
-    Anomaly effect = entry.getKey();
-    return switch (cause.kind()) {
-      case MISPLACED_COMMIT ->
-          effect.transfers().stream()
-              .map(TransferId::of)
-              .anyMatch(TransferId.of(cause.transfers().get(0))::equals);
-      case MISSING_COMMIT -> effect.kind() == Kind.MISSING_LEG && cause.badAt() < step.position();
-      default -> false;
-    };
+    return cause.kind() == Kind.MISPLACED_COMMIT
+        && entry.getValue().exhibit() instanceof Exhibit.Step step
+        && step.position() != step.commit()
+        && cause.copies().contains(step.copy())
+        && !cause.transfers().isEmpty()
+        && entry.getKey().transfers().stream()
+            .map(TransferId::of)
+            .anyMatch(TransferId.of(cause.transfers().get(0))::equals);
   }
 
   /** The anomaly that speaks for the others. */

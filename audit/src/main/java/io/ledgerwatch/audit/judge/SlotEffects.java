@@ -11,6 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Losses are counted, and a borrower's snapshots are rolled back, by what the slots hold. Both
@@ -30,7 +33,8 @@ final class SlotEffects {
                 .anyMatch(
                     cause ->
                         unsettles(setting, cause, entry)
-                            || showsOldReceipts(setting, cause, entry)));
+                            || showsOldReceipts(setting, cause, entry)
+                            || updatesAnAbsentSlot(setting, cause, entry)));
     for (Map.Entry<Anomaly, Filing> entry : given) {
       if (entry.getValue().exhibit() instanceof Exhibit.Loss loss
           && loss.fork() == null
@@ -70,14 +74,54 @@ final class SlotEffects {
         : -1;
   }
 
-  /** The rows of a borrower that has skipped a commit cannot be rolled back by the lender's. */
+  /** A borrower's rows cannot be rolled back by a history that has a commit which it skipped. */
   private static boolean unsettles(
       Setting setting, Map.Entry<Anomaly, Filing> cause, Map.Entry<Anomaly, Filing> effect) {
     return effect.getValue().exhibit() instanceof Exhibit.Row row
         && setting.borrowers().contains(row.copy())
         && cause.getKey().kind() == Kind.MISSING_COMMIT
         && cause.getKey().copies().contains(row.copy())
+        && !cause.getKey().copies().contains(setting.copies().get(0))
         && cause.getKey().badAt() <= effect.getKey().badAt();
+  }
+
+  /**
+   * A copy that skipped the commit which made a slot passes over later updates of that row, as a
+   * logical subscriber does. Later transfers of that slot then leave their legs and no receipt.
+   */
+  private static boolean updatesAnAbsentSlot(
+      Setting setting, Map.Entry<Anomaly, Filing> cause, Map.Entry<Anomaly, Filing> effect) {
+    if (!(cause.getValue().exhibit() instanceof Exhibit.Placement skipped)
+        || cause.getKey().kind() != Kind.MISSING_COMMIT
+        || !cause.getKey().copies().equals(effect.getKey().copies())) {
+      return false;
+    }
+    Predicate<TransferId> isLaterInItsSlot =
+        id ->
+            id.stream() == skipped.id().stream()
+                && id.sequence() > skipped.id().sequence()
+                && skipped.copies().stream()
+                    .flatMap(shown -> shown.receipts().stream())
+                    .map(Exhibit.Write::slot)
+                    .anyMatch(
+                        slot ->
+                            slot.before() == null
+                                && setting.slots() > 0
+                                && !setting.isAstray(slot.key(), id.sequence()));
+    Exhibit exhibit = effect.getValue().exhibit();
+    if (exhibit instanceof Exhibit.Placement later) {
+      return effect.getKey().kind() == Kind.MISSING_COMMIT && isLaterInItsSlot.test(later.id());
+    }
+    return exhibit instanceof Exhibit.Step step
+        && step.logged().stream()
+            .filter(one -> isLaterInItsSlot.test(TransferId.of(one)))
+            .anyMatch(
+                one ->
+                    Set.copyOf(one.accounts())
+                        .equals(
+                            step.changes().stream()
+                                .map(Exhibit.Change::key)
+                                .collect(Collectors.toSet())));
   }
 
   /** With no row history, a slot that is written over junk seems to have taken all its past. */
