@@ -6,4 +6,4 @@
 
 **Fix.** Each entry is grouped again from its own exhibits, as a replay does, and is parted if they part.
 
-**Test.** `TableSwapSimulationTest.eachEntryOfTwoSwapsReplaysAsOne`. **Cost.** Runs with several entries group twice.
+**Test.** `ReplayableEntriesTest`, which has the five exhibits of the failing seed that are needed, and fails on 0.4.0. The seed itself proves nothing any more, as every change of timing plays it otherwise. **Cost.** Runs with several entries group twice.
