@@ -5,6 +5,7 @@ import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.StreamIds;
+import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.log.protocol.Epochs;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
 import io.ledgerwatch.harness.log.protocol.Poll;
@@ -52,6 +53,8 @@ final class Opener {
 
   /** The workers whose epochs this process has skipped. */
   private final Set<Integer> leapt = new HashSet<>();
+
+  private CompletableFuture<Void> abandoned = CompletableFuture.completedFuture(null);
 
   Opener(RunSpec spec, Network network, Loop loop) {
     this.spec = spec;
@@ -152,7 +155,23 @@ final class Opener {
             .toArray(CompletableFuture[]::new);
     loop.when(
         CompletableFuture.allOf(claims),
-        (granted, failure) -> done.accept(failure == null ? Optional.of(grant) : Optional.empty()));
+        (granted, failure) -> {
+          if (failure != null) {
+            abandon(grant.stream());
+          }
+          done.accept(failure == null ? Optional.of(grant) : Optional.empty());
+        });
+  }
+
+  /**
+   * A claim that failed may still have left an empty stream. Until its worker says that it got no
+   * replies there, no loss can be counted exactly. That word counts only for a stream with no
+   * intents. One goes at a time, as claims also fail when the log is overloaded.
+   */
+  private void abandon(long stream) {
+    stayAbove(stream);
+    Testimony nothing = new Testimony(stream, List.of(), 0);
+    abandoned = abandoned.thenCompose(done -> new Courier(spec, network, loop).handIn(nothing));
   }
 
   /**
