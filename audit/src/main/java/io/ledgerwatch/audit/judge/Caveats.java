@@ -19,11 +19,12 @@ final class Caveats {
   /** A restore takes a member's history back with its rows, so only an earlier read can show it. */
   private static String wentBackUnread(Group entry) {
     Event cause = entry.cause();
-    boolean lacksWhatOthersHave =
+    boolean lacksACommit =
         cause.exhibit() instanceof Exhibit.Branch branch
             ? branch.lacked() > 0
-            : cause.is(Kind.MISSING_COMMIT) && !cause.cleared().isEmpty();
-    return (lacksWhatOthersHave && !entry.setting.downstream().containsAll(cause.copies()))
+            : cause.is(Kind.MISSING_COMMIT)
+                && (!cause.cleared().isEmpty() || cause.exhibit() instanceof Exhibit.Loss);
+    return (lacksACommit && !entry.setting.downstream().containsAll(cause.copies()))
         ? "Nothing tells whether what is missing was never applied there, or was lost again before it was read."
         : "";
   }

@@ -58,7 +58,7 @@ record DamageAtRest(Set<String> cutShort) {
     } else if (!cause.isDamageAtRest()) {
       return false;
     } else if (areCutShort(earlier, later)) {
-      return next.isDamageAtRest() || next.isWrittenByATransfer();
+      return next.isWrittenByATransfer() || (next.isDamageAtRest() && !areApart(earlier, later));
     } else if (next.is(cause.anomaly().kind())) {
       return earlier.blamed().equals(later.blamed());
     }
@@ -72,6 +72,18 @@ record DamageAtRest(Set<String> cutShort) {
         && (earlier.any(one -> later.any(one::hasValueOf))
             || (areCutShort(earlier, later)
                 && !Collections.disjoint(earlier.blamed(), later.blamed())));
+  }
+
+  /**
+   * A copy's own history shows every damaged row, so copies with the same damage have their {@link
+   * Filings#LOWEST_ROWS} in common.
+   */
+  private static boolean areApart(Group one, Group other) {
+    Setting setting = one.setting;
+    return setting.listsCommits()
+        && Collections.disjoint(one.blamed(), other.blamed())
+        && Stream.of(one, other)
+            .noneMatch(group -> setting.borrowers().containsAll(group.blamed()));
   }
 
   private boolean areCutShort(Group one, Group other) {

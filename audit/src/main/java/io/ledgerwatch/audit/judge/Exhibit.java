@@ -61,6 +61,11 @@ public sealed interface Exhibit {
     return this instanceof Loss || this instanceof ShardLoss || this instanceof Unkept;
   }
 
+  /** The copies that keep the first transfer of its loss, and have lost later commits. */
+  default List<String> wentBackLessFar() {
+    return List.of();
+  }
+
   /** How many aborted transfers were counted on its copies. */
   default long aborted() {
     return 0;
@@ -260,8 +265,13 @@ public sealed interface Exhibit {
    *
    * @param after null if those are its own. Otherwise they only stand for the end of its window,
    *     and this is the position at which that begins
+   * @param own in that case, the copy's own position for it, if the copy gave one
    */
-  record Write(long position, long commit, Change slot, @Nullable Long after) {
+  record Write(long position, long commit, Change slot, @Nullable Long after, @Nullable Long own) {
+    public Write(long position, long commit, Change slot, @Nullable Long after) {
+      this(position, commit, slot, after, null);
+    }
+
     public Write(long position, long commit, Change slot) {
       this(position, commit, slot, null);
     }
@@ -709,6 +719,11 @@ public sealed interface Exhibit {
           fork, first, position, after, through, lost.inexact(), slots, mayBeginEarlier);
     }
 
+    @Override
+    public List<String> wentBackLessFar() {
+      return slots.stream().filter(Slot::wentBack).map(Slot::copy).toList();
+    }
+
     /** A fork rests on writes that the store accepted, and on no read. */
     @Override
     public List<Lack> restsOn() {
@@ -728,7 +743,8 @@ public sealed interface Exhibit {
 
     @Override
     public long fullness() {
-      long copies = slots.size() + slots.stream().filter(Slot::current).count();
+      long copies =
+          slots.size() + slots.stream().filter(one -> one.current || one.wentBack).count();
       long facts = (fork == null ? 0L : 1L) + (position == 0 ? 0 : knowsItsStart() ? 2 : 1);
       // A count from fewer members may include what those alone have skipped.
       long exact = lost.exact() ? 1L << 62 | Math.min(copies, 63) << 56 : 0;
@@ -750,6 +766,8 @@ public sealed interface Exhibit {
    * @param shared whether most members hold the first, and it has not merely left them: they hold
    *     the later one too, or there is none and it lacks a heartbeat that it had shown
    * @param whole whether its balances were read, and follow from the receipts that it holds
+   * @param mayMisread whether it has no history to go by, and has not restarted since it showed a
+   *     heartbeat that it now lacks
    */
   record Lapse(
       String copy,
@@ -762,7 +780,8 @@ public sealed interface Exhibit {
       @Nullable Transfer later,
       boolean shared,
       Finding.Lost lost,
-      boolean whole)
+      boolean whole,
+      boolean mayMisread)
       implements Exhibit {
     @Override
     public List<Lack> restsOn() {
@@ -842,8 +861,13 @@ public sealed interface Exhibit {
    * A transfer's slot on one copy.
    *
    * @param current whether the same read showed a heartbeat that was sent after the reply
+   * @param wentBack whether the copy has the transfer, and lacks a heartbeat that it had shown
    */
-  record Slot(String copy, boolean current, @Nullable String value) {}
+  record Slot(String copy, boolean current, @Nullable String value, boolean wentBack) {
+    public Slot(String copy, boolean current, @Nullable String value) {
+      this(copy, current, value, false);
+    }
+  }
 
   /**
    * What the store told a worker, and how the transfer was settled.
@@ -870,6 +894,8 @@ public sealed interface Exhibit {
    * @param after the last verified position
    * @param through a position that the members have reached since
    * @param balances the first few accounts that do not follow from that copy's own slots
+   * @param skipped if it has halted, the first committed transfers that it lacks though it has a
+   *     later one, in order and with the members' positions
    */
   record Remains(
       String copy,
@@ -877,11 +903,22 @@ public sealed interface Exhibit {
       long through,
       Mishaps mishaps,
       @Nullable Kept kept,
-      List<Balance> balances)
+      List<Balance> balances,
+      List<Transfer> skipped)
       implements Exhibit {
+    public Remains(
+        String copy,
+        long after,
+        long through,
+        Mishaps mishaps,
+        @Nullable Kept kept,
+        List<Balance> balances) {
+      this(copy, after, through, mishaps, kept, balances, List.of());
+    }
+
     @Override
     public Exhibit boundedBy(long position) {
-      return new Remains(copy, after, bound(through, position), mishaps, kept, balances);
+      return new Remains(copy, after, bound(through, position), mishaps, kept, balances, skipped);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.ledgerwatch.audit.judge;
 
 import io.ledgerwatch.audit.Heartbeat;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,6 +19,12 @@ import java.util.stream.Stream;
 public final class Filings {
   /** For each kind of anomaly and set of copies, the earliest stay. */
   private static final int MAX_OF_A_KIND = 12;
+
+  /**
+   * So many of each copy's wrong rows with the lowest keys stay too. Copies with the same damage
+   * then have a row in common, which their earliest need not be.
+   */
+  public static final int LOWEST_ROWS = 2;
 
   private static final Comparator<Filing> FULLEST =
       Comparator.<Filing>comparingLong(filing -> -filing.exhibit().fullness())
@@ -60,11 +67,24 @@ public final class Filings {
               List<Object> kind = List.of(first.kind(), first.copies(), first.isPlaced());
               if (isExtended(entry.getValue().exhibit())
                   || entry.getValue().exhibit() instanceof Exhibit.Retraction
-                  || counts.merge(kind, 1, Integer::sum) <= MAX_OF_A_KIND) {
+                  || counts.merge(kind, 1, Integer::sum) <= MAX_OF_A_KIND
+                  || isALowestRow(entry.getValue().exhibit(), bySubject.values())) {
                 kept.add(entry.getValue());
               }
             });
     return List.copyOf(kept);
+  }
+
+  private static boolean isALowestRow(Exhibit exhibit, Collection<Filing> all) {
+    return exhibit instanceof Exhibit.Row row
+        && all.stream()
+                .filter(
+                    one ->
+                        one.exhibit() instanceof Exhibit.Row other
+                            && other.copy().equals(row.copy())
+                            && other.key() < row.key())
+                .count()
+            < LOWEST_ROWS;
   }
 
   /**

@@ -59,7 +59,10 @@ final class Group {
 
   /** Wrong reads that ended, and a row that stayed wrong, are two faults. */
   boolean isShownApartFrom(Event later) {
-    return (cause().is(Kind.WRONG_READ) && later.outlastedWrongReads())
+    // A borrower's wrong row that a commit has mended only looks like a wrong read.
+    boolean mayHaveHealed =
+        cause().exhibit() instanceof Exhibit.Row row && setting.borrowers().contains(row.copy());
+    return (cause().is(Kind.WRONG_READ) && !mayHaveHealed && later.outlastedWrongReads())
         || (cause().outlastedWrongReads() && later.exhibit() instanceof Exhibit.Reads);
   }
 

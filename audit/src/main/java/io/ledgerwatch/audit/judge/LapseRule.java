@@ -1,6 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
 import io.ledgerwatch.audit.Explanation;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
@@ -34,6 +35,16 @@ final class LapseRule {
         || !wentOn) {
       return List.of();
     }
+    if (isAWrongRead(lapse)) {
+      return List.of(
+          Anomaly.between(
+              Kind.WRONG_READ,
+              lapse.copy(),
+              lapse.shownThrough() - 1,
+              lapse.passed() > lapse.shownThrough() ? lapse.passed() : Finding.UNBOUNDED,
+              List.of(),
+              "With no restart, it stopped showing commits that it had shown. Without row history, nothing tells whether it still stores them."));
+    }
     boolean named = lapse.position() > 0 && lapse.startKnown();
     boolean proven = named && lapse.lost().exact() && lapse.whole();
     String how =
@@ -58,18 +69,26 @@ final class LapseRule {
             remark));
   }
 
+  /** Later commits with balances to match are no outdated or empty answer. */
+  static boolean isAWrongRead(Exhibit exhibit) {
+    return exhibit instanceof Exhibit.Lapse lapse
+        && lapse.mayMisread()
+        && !(lapse.later() != null && lapse.whole());
+  }
+
   /**
    * Such a member then answers clients from its own rows, so the others seem to lose what it alone
    * acknowledged. Rewrites a list of anomalies with their filings. Its order makes no difference.
    */
   static void apply(List<Map.Entry<Anomaly, Filing>> all) {
-    List<Anomaly> losses =
-        all.stream()
-            .filter(entry -> entry.getValue().exhibit() instanceof Exhibit.Loss)
-            .map(Map.Entry::getKey)
-            .toList();
+    List<Map.Entry<Anomaly, Filing>> losses =
+        all.stream().filter(entry -> entry.getValue().exhibit() instanceof Exhibit.Loss).toList();
     all.removeIf(
-        entry -> isLapse(entry) && losses.stream().anyMatch(loss -> says(loss, entry.getKey())));
+        entry ->
+            isLapse(entry)
+                && losses.stream()
+                    .anyMatch(
+                        loss -> says(loss.getKey(), loss.getValue().exhibit(), entry.getKey())));
     Set<String> lapsed =
         all.stream()
             .filter(LapseRule::isLapse)
@@ -81,11 +100,11 @@ final class LapseRule {
   }
 
   /** Whether a loss has that member from as early on, and says more. */
-  private static boolean says(Anomaly loss, Anomaly lapse) {
+  private static boolean says(Anomaly loss, Exhibit exhibit, Anomaly lapse) {
     boolean asEarly =
         loss.transfers().equals(lapse.transfers())
             || (loss.commit() == null ? lapse.commit() == null : loss.badAt() <= lapse.badAt());
-    return isSeenOn(loss, lapse.copies().get(0))
+    return isSeenOn(loss, exhibit, lapse.copies().get(0))
         && asEarly
         && (loss.copies().size() > 1 || loss.blame() == Anomaly.Blame.OWN);
   }
@@ -106,7 +125,8 @@ final class LapseRule {
     return exhibit.showsALoss()
         && (lapsed.containsAll(anomaly.copies())
             || !lapsed.stream()
-                .allMatch(copy -> isSeenOn(anomaly, copy) || lacksAtTheClose(exhibit, copy)));
+                .allMatch(
+                    copy -> isSeenOn(anomaly, exhibit, copy) || lacksAtTheClose(exhibit, copy)));
   }
 
   /** Such a member shows no more heartbeats, but once the log is closed no reply can be newer. */
@@ -116,13 +136,14 @@ final class LapseRule {
         && LossRule.readWithoutTheFirst(loss).contains(copy);
   }
 
-  private static boolean isSeenOn(Anomaly loss, String copy) {
+  private static boolean isSeenOn(Anomaly loss, Exhibit exhibit, String copy) {
     return !loss.transfers().isEmpty()
         && loss.copies().contains(copy)
-        && loss.examined().contains(copy);
+        && loss.examined().contains(copy)
+        && !exhibit.wentBackLessFar().contains(copy);
   }
 
   private static boolean isLapse(Map.Entry<Anomaly, Filing> entry) {
-    return entry.getValue().exhibit() instanceof Exhibit.Lapse;
+    return entry.getValue().exhibit() instanceof Exhibit.Lapse lapse && !isAWrongRead(lapse);
   }
 }

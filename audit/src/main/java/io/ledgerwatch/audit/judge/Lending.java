@@ -1,5 +1,6 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.Kind;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -7,7 +8,8 @@ import java.util.Map;
 /**
  * A copy with borrowed history is read through the first member. Where that member alone is wrong,
  * the borrower seems wrong whether it has the fault or not: it shows the member's commit, or rows
- * that do not follow from it. So it is neither blamed nor cleared.
+ * that do not follow from it. So it is not cleared, and is blamed only for what that fault cannot
+ * explain.
  */
 final class Lending {
   private Lending() {}
@@ -36,10 +38,43 @@ final class Lending {
           return isLent(entry.getValue().exhibit())
               && !seen.copies().isEmpty()
               && setting.borrowers().containsAll(seen.copies())
+              && !isSkippedByItself(setting, entry, all)
               && ofOthers.stream().noneMatch(other -> areAlike(seen, other))
               && lent.stream()
-                  .anyMatch(one -> seen.badAt() > one.goodThrough() || seen.sharesAnAccount(one));
+                  .anyMatch(one -> seen.badAt() > one.goodThrough() || seen.sharesAnAccount(one))
+              && !isOfAnotherRow(setting, entry, lent);
         });
+  }
+
+  /** A borrower's own slots show what it lacks, if the members agree on that commit. */
+  private static boolean isSkippedByItself(
+      Setting setting, Map.Entry<Anomaly, Filing> entry, List<Map.Entry<Anomaly, Filing>> all) {
+    return setting.listsCommits()
+        && entry.getKey().kind() == Kind.MISSING_COMMIT
+        && entry.getValue().exhibit() instanceof Exhibit.Placement
+        && hasAnotherMember(setting, entry.getKey().examined())
+        && all.stream()
+            .filter(other -> other.getValue().equals(entry.getValue()))
+            .allMatch(other -> setting.borrowers().containsAll(other.getKey().copies()));
+  }
+
+  /** The lender's history of a row is right if all its faults are known, and are in other rows. */
+  private static boolean isOfAnotherRow(
+      Setting setting, Map.Entry<Anomaly, Filing> entry, List<Anomaly> lent) {
+    return setting.listsCommits()
+        && entry.getValue().exhibit() instanceof Exhibit.Row row
+        && entry.getKey().isDamageAtRest()
+        && lent.size() < Relation.FEWEST_KEPT
+        && lent.stream().noneMatch(fault -> mayConcern(fault, row.key()));
+  }
+
+  private static boolean mayConcern(Anomaly fault, long account) {
+    return fault.kind() == Kind.WRONG_READ
+        || fault.kind() == Kind.RENUMBERED
+        || fault.accounts().isEmpty()
+        || fault.accounts().size() >= Relation.FEWEST_KEPT
+        || fault.accounts().stream().anyMatch(one -> one.account() == account)
+        || fault.transfers().stream().anyMatch(one -> one.accounts().contains(account));
   }
 
   /** Whether the first member is among some copies, and none of the store's other members. */

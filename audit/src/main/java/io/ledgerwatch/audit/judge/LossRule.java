@@ -57,10 +57,14 @@ final class LossRule {
       remark.append(
           "The first lost transfer is still on %s.".formatted(Explanation.names(keeping)));
     }
+    List<String> lessFar = loss.wentBackLessFar();
+    if (!lessFar.isEmpty()) {
+      remark.append(" Later commits are gone from %s too.".formatted(Explanation.names(lessFar)));
+    }
     return List.of(
         new Anomaly(
             wentBack ? Kind.LOST_HISTORY : Kind.MISSING_COMMIT,
-            lacking,
+            Stream.concat(lacking.stream(), lessFar.stream()).toList(),
             Stream.concat(lacking.stream(), keeping.stream()).toList(),
             loss.lost().exact() ? Anomaly.Blame.OWN : Anomaly.Blame.UNPROVEN,
             named ? Long.valueOf(loss.position()) : null,

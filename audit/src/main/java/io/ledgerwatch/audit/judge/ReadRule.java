@@ -78,9 +78,14 @@ final class ReadRule {
         wrongReads(filings.stream()).filter(WrongReads::holds).map(WrongReads::copy).toList();
     List<@Nullable String> misreading = new ArrayList<>(placed);
     retracted(filings).forEach(read -> misreading.add(read.copy()));
-    // A retraction has only wide bounds, so it yields to wrong reads that have a place.
+    filings.stream()
+        .map(Filing::exhibit)
+        .filter(LapseRule::isAWrongRead)
+        .flatMap(lapse -> lapse.restsOn().stream())
+        .forEach(read -> misreading.add(read.copy()));
+    // Those have only wide bounds, so they yield to wrong reads that have a place.
     return (exhibit, anomaly) ->
-        exhibit instanceof Exhibit.Retraction
+        (exhibit instanceof Exhibit.Retraction || LapseRule.isAWrongRead(exhibit))
             ? placed.containsAll(anomaly.copies())
             : exhibit instanceof Exhibit.Step step
                 ? step.grain() == Exhibit.Grain.READS && misreading.contains(step.copy())

@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Transfer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -14,9 +15,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A copy that is off the chain may lack commits, and may keep some of which nobody was told. It is
- * blamed only for a commit of its own, for rows that its own slots contradict, or for aborted
- * transfers that it will keep for good because it has halted.
+ * A copy that is off the chain may lack the latest commits, and may keep some of which nobody was
+ * told. It is blamed only for a commit of its own or one that it skipped, for rows that its own
+ * slots contradict, or for aborted transfers that it will keep for good because it has halted.
  */
 final class RemainsRule {
   private RemainsRule() {}
@@ -44,6 +45,9 @@ final class RemainsRule {
     Exhibit.Kept kept = remains.kept();
     if (kept != null && kept.first().outcome() == Outcome.ABORTED && !halt.isEmpty()) {
       return List.of(aborted(remains, kept, halted));
+    }
+    if (kind == Kind.STRAY_WRITE && !remains.skipped().isEmpty()) {
+      return List.of(skipped(remains, accounts, halted));
     }
     String remark =
         "The last verified snapshot and the transfers that the slots hold since give another row.";
@@ -104,6 +108,37 @@ final class RemainsRule {
             named ? "" : "at least ",
             kept.transfers(),
             halted));
+  }
+
+  /** A skipped transfer whose slot was used again shows only in balances, and may be earlier. */
+  private static Anomaly skipped(
+      Exhibit.Remains remains, List<Finding.Account> wrong, String halted) {
+    List<String> copies = List.of(remains.copy());
+    Transfer first = remains.skipped().get(0);
+    List<Finding.Account> unexplained =
+        wrong.stream()
+            .filter(
+                row ->
+                    remains.skipped().stream()
+                        .noneMatch(one -> one.accounts().contains(row.account())))
+            .toList();
+    boolean named = unexplained.isEmpty();
+    return new Anomaly(
+        Kind.MISSING_COMMIT,
+        copies,
+        copies,
+        Anomaly.Blame.UNPROVEN,
+        named ? Long.valueOf(first.version()) : null,
+        remains.after(),
+        first.version(),
+        List.of(first),
+        unexplained,
+        null,
+        "Its slots lack that transfer, and hold a later one."
+            + (named
+                ? ""
+                : " Other balances do not follow from its slots, so more may be wrong, and earlier.")
+            + halted);
   }
 
   private static boolean isWrong(Bank bank, Exhibit.Balance row) {

@@ -3,7 +3,9 @@ package io.ledgerwatch.audit.judge;
 import io.ledgerwatch.audit.Finding;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some positions only stand in for one that nobody could give. Anomalies are sorted and grouped by
@@ -45,17 +47,45 @@ final class StandIns {
     }
     List<Exhibit.Write> writes =
         event.filings().stream()
-            .flatMap(filing -> writes(filing.exhibit()))
+            .flatMap(filing -> shown(filing.exhibit()))
+            .flatMap(shown -> shown.receipts().stream())
             .filter(write -> write.commit() == commit)
             .toList();
     if (writes.isEmpty() || writes.stream().anyMatch(write -> write.after() == null)) {
-      return anomaly;
+      return anomaly.isPlaced() ? anomaly : throughItsWindow(event, setting);
     }
-    return bounded(
-        anomaly,
-        Objects.requireNonNull(writes.get(0).after()),
-        anomaly.isPlaced() ? anomaly.badAt() : Finding.UNBOUNDED,
-        UNPLACED);
+    long after = Objects.requireNonNull(writes.get(0).after());
+    long through = anomaly.isPlaced() ? anomaly.badAt() : Finding.UNBOUNDED;
+    for (String copy : setting.copies()) {
+      OptionalLong own =
+          event.filings().stream()
+              .flatMap(filing -> shown(filing.exhibit()))
+              .filter(shown -> shown.copy().equals(copy))
+              .flatMap(shown -> shown.receipts().stream())
+              .flatMap(write -> Stream.ofNullable(write.own()))
+              .mapToLong(Long::longValue)
+              .min();
+      if (own.isPresent()) {
+        return placed(
+            anomaly.with(Anomaly.Blame.UNPROVEN),
+            own.getAsLong(),
+            after,
+            through,
+            "That version is %s's own.".formatted(copy));
+      }
+    }
+    return bounded(anomaly, after, through, UNPLACED);
+  }
+
+  /** A transfer that the first member lacks is sorted at the start of its window. */
+  private static Anomaly throughItsWindow(Event event, Setting setting) {
+    Anomaly anomaly = event.anomaly();
+    long through =
+        shown(event.exhibit())
+            .filter(shown -> shown.copy().equals(setting.copies().get(0)))
+            .mapToLong(shown -> shown.heartbeatAt() == 0 ? Finding.UNBOUNDED : shown.heartbeatAt())
+            .reduce(anomaly.badAt(), Math::max);
+    return placed(anomaly, anomaly.commit(), anomaly.goodThrough(), through, anomaly.remark());
   }
 
   /** Whether it is known only to follow some position. */
@@ -75,19 +105,24 @@ final class StandIns {
                     && one.source() != Exhibit.Source.LATER_READ);
   }
 
-  private static Stream<Exhibit.Write> writes(Exhibit exhibit) {
+  private static Stream<Exhibit.Shown> shown(Exhibit exhibit) {
     return exhibit instanceof Exhibit.Placement placement
-        ? placement.copies().stream().flatMap(shown -> shown.receipts().stream())
+        ? placement.copies().stream()
         : Stream.empty();
   }
 
   private static Anomaly bounded(Anomaly anomaly, long after, long through, String remark) {
+    return placed(anomaly, null, after, through, remark);
+  }
+
+  private static Anomaly placed(
+      Anomaly anomaly, @Nullable Long commit, long after, long through, String remark) {
     return new Anomaly(
         anomaly.kind(),
         anomaly.copies(),
         anomaly.examined(),
         anomaly.blame(),
-        null,
+        commit,
         after,
         through,
         anomaly.transfers(),

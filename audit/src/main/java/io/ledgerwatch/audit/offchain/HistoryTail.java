@@ -75,6 +75,15 @@ public record HistoryTail(List<Exhibit.Change> changes) {
         : anomaly.kind() != Kind.WRONG_AMOUNT;
   }
 
+  /** The same, less the markers that another copy lists alike. Its heartbeats stay. */
+  public HistoryTail withoutMarkersOf(HistoryTail other) {
+    Set<Exhibit.Change> shared = Set.copyOf(other.changes);
+    return new HistoryTail(
+        changes.stream()
+            .filter(one -> one.key() == Heartbeat.KEY || !shared.contains(one))
+            .toList());
+  }
+
   long end() {
     return changes.isEmpty() ? 0 : changes.get(changes.size() - 1).own();
   }

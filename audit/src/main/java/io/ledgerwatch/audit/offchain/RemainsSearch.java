@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Holds one snapshot of a copy against its own slots. */
 public record RemainsSearch(Bank bank, Unverified log, Present copy) {
   private static final int MAX_BALANCES = 32;
+  private static final int MAX_SKIPPED = 1000;
 
   /** The aborted transfers that the copy has, by its slots or by its tail. */
   public Exhibit.@Nullable Kept kept(HistoryTail tail) {
@@ -44,6 +45,41 @@ public record RemainsSearch(Bank bank, Unverified log, Present copy) {
                     placed ? positions.getOrDefault(first.id(), 0L) : 0,
                     kept.size()))
         .orElse(null);
+  }
+
+  /**
+   * The first committed transfers that the copy lacks, though it has a later one.
+   *
+   * @param order a member's history, which places those that no reply has
+   * @param byReplies whether the versions in replies are the members' positions
+   */
+  public List<Transfer> skipped(HistoryTail order, boolean byReplies) {
+    Map<TransferId, Long> listed = order.receipts();
+    List<Unverified.Logged> placed =
+        log.all()
+            .filter(
+                one ->
+                    one.state() != Ledger.Outcomes.OPEN && !Ledger.Outcomes.isAborted(one.state()))
+            .map(
+                one ->
+                    new Unverified.Logged(
+                        one.id(),
+                        one.state(),
+                        listed.getOrDefault(one.id(), byReplies ? one.position() : 0)))
+            .filter(one -> one.position() > 0)
+            .toList();
+    long last =
+        placed.stream()
+            .filter(one -> log.isIn(copy, one))
+            .mapToLong(Unverified.Logged::position)
+            .max()
+            .orElse(0);
+    return placed.stream()
+        .filter(one -> one.position() < last && !log.isIn(copy, one))
+        .sorted(Comparator.comparingLong(Unverified.Logged::position))
+        .limit(MAX_SKIPPED)
+        .map(log::transfer)
+        .toList();
   }
 
   /**

@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Exhibit.Observation;
 import io.ledgerwatch.audit.judge.Exhibit.Source;
+import io.ledgerwatch.audit.judge.Filings;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.Text;
 import java.util.ArrayList;
@@ -57,7 +58,10 @@ public final class RowSearch {
    */
   public record Base(String copy, long position, Capture rows) {}
 
-  /** What is known of each row of a range that is wrong, the earliest anomaly first. */
+  /**
+   * What is known of the wrong rows of a range: at most so many with the earliest anomalies, and
+   * then {@linkplain Filings#LOWEST_ROWS those with the lowest keys}.
+   */
   public static List<Exhibit.Row> wrongRows(
       Judge judge, Scale scale, Base base, Capture history, Capture snapshot, long own, int most) {
     Map<Long, String> was = values(base.rows);
@@ -85,10 +89,11 @@ public final class RowSearch {
                           anomaly.commit() == null ? anomaly.badAt() : anomaly.goodThrough(),
                           row)));
     }
-    return wrong.stream()
-        .sorted(Map.Entry.comparingByKey())
-        .limit(most)
+    return Stream.concat(
+            wrong.stream().sorted(Map.Entry.comparingByKey()).limit(most),
+            wrong.stream().limit(Filings.LOWEST_ROWS))
         .map(Map.Entry::getValue)
+        .distinct()
         .toList();
   }
 

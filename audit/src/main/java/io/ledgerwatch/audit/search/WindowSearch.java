@@ -321,7 +321,8 @@ public final class WindowSearch {
       }
     }
     // A borrowed history puts a write of the copy's own at the next heartbeat.
-    boolean placeless = side.borrowed && ids.isEmpty() && isHeartbeat(side, step.own);
+    boolean placeless =
+        side.borrowed && ids.isEmpty() && isHeartbeat(side, step.own) && !isLent(step);
     long position = placeless ? 0 : position(step, ids, members);
     return new Exhibit.Step(
         side.copy,
@@ -337,6 +338,17 @@ public final class WindowSearch {
                     ids.contains(TransferId.of(one))
                         || (!one.repeats() && step.keys.containsAll(one.accounts())))
             .toList());
+  }
+
+  /** Whether a member lists the same writes at that position, as commits may share one. */
+  private boolean isLent(Step step) {
+    return steps.stream()
+        .anyMatch(
+            other ->
+                !other.side.borrowed
+                    && other.side.labels
+                    && other.own == step.own
+                    && written(other).equals(written(step)));
   }
 
   /** The members' position of the last transfer before a step that they show too. */

@@ -63,7 +63,8 @@ class LapseRuleTest {
                 later,
                 shared,
                 new Finding.Lost(30, 150, true),
-                true);
+                true,
+                false);
     assertThat(findings(holding.apply(true)))
         .extracting(Finding::id)
         .containsExactly("lost-history-91-c");
@@ -75,7 +76,18 @@ class LapseRuleTest {
   void orLacksAHeartbeatThatItHadShown() {
     Exhibit lapse =
         new Exhibit.Lapse(
-            "c", 90, FIRST, 91, true, KEPT, 95, null, true, new Finding.Lost(30, 150, true), true);
+            "c",
+            90,
+            FIRST,
+            91,
+            true,
+            KEPT,
+            95,
+            null,
+            true,
+            new Finding.Lost(30, 150, true),
+            true,
+            false);
     assertThat(findings(lapse)).extracting(Finding::id).containsExactly("lost-history-91-c");
     assertThat(findings(lapse).get(0).summary()).contains("checked through version 90, went back");
   }
@@ -84,7 +96,8 @@ class LapseRuleTest {
   void aLaterTransferShowsThatItWentOnToo() {
     Transfer later = new Transfer(2, 0, 7, 8, 5, Outcome.COMMITTED, 120, false);
     Finding.Lost lost = new Finding.Lost(30, 150, true);
-    Exhibit lapse = new Exhibit.Lapse("c", 90, FIRST, 51, true, KEPT, 50, later, false, lost, true);
+    Exhibit lapse =
+        new Exhibit.Lapse("c", 90, FIRST, 51, true, KEPT, 50, later, false, lost, true, false);
 
     assertThat(findings(lapse).get(0).summary()).contains("checked through version 90, went back");
   }
@@ -195,6 +208,82 @@ class LapseRuleTest {
         .containsExactly("lost-history-51-c");
   }
 
+  @Test
+  void withNoRestartAndNoHistoryOnlyLaterCommitsWithTheirBalancesShowALoss() {
+    Transfer later = new Transfer(2, 0, 7, 8, 5, Outcome.COMMITTED, 120, false);
+
+    assertThat(Court.ruling(inOneLife(later, true, 95))).startsWith("LOST_HISTORY [c]");
+    assertThat(Court.ruling(inOneLife(null, true, 95)))
+        .isEqualTo("WRONG_READ [c] UNPROVEN - (89,95]");
+    assertThat(Court.ruling(inOneLife(later, false, 90)))
+        .isEqualTo("WRONG_READ [c] UNPROVEN - (89,%d]", Finding.UNBOUNDED);
+  }
+
+  @Test
+  void suchWrongReadsExplainNoLossOfTheOthers() {
+    assertThat(findings(loss(96, "c"), inOneLife(null, false, 95)))
+        .extracting(Finding::id)
+        .containsExactlyInAnyOrder("lost-history-96-a-b", "wrong-read-95-c");
+  }
+
+  @Test
+  void norIsWhatWasWorkedOutFromThemBelieved() {
+    List<Exhibit.Change> gone = List.of(new Exhibit.Change(60, 3, "100", null));
+    Exhibit step =
+        new Exhibit.Step("c", Exhibit.Grain.READS, 60, 60, List.of(3L), gone, List.of(), List.of());
+
+    assertThat(findings(step, inOneLife(null, false, 95)))
+        .extracting(Finding::id)
+        .containsExactly("wrong-read-95-c");
+  }
+
+  @Test
+  void theyYieldToWrongReadsThatHaveAPlace() {
+    assertThat(findings(RetractionTest.MISREAD, inOneLife(null, false, 95)))
+        .isEqualTo(findings(RetractionTest.MISREAD));
+  }
+
+  @Test
+  void aMemberThatWentBackLessFarIsBlamedWithTheOthers() {
+    assertThat(Court.only(keptByOneThatWentBack(true)).copies()).containsExactly("a", "b", "c");
+    assertThat(Court.only(keptByOneThatWentBack(true)).remark()).endsWith("gone from c too.");
+    assertThat(Court.only(keptByOneThatWentBack(false)).copies()).containsExactly("a", "b");
+    assertThat(Court.only(keptByOneThatWentBack(false)).remark()).endsWith("still on c.");
+  }
+
+  @Test
+  void unlessItWentBackFirstAndTookThatTransferAlone() {
+    assertThat(findings(keptByOneThatWentBack(true), lapse(51, 60, KEPT, true)))
+        .extracting(Finding::id)
+        .containsExactly("lost-history-51-c");
+  }
+
+  @Test
+  void oneTransferThatEveryCopyLacksMayHaveBeenRolledBack() {
+    List<Exhibit.Slot> slots = ALL.stream().map(one -> new Exhibit.Slot(one, true, null)).toList();
+    Finding entry =
+        findings(new Exhibit.Loss(null, FIRST, 51, 45, 99, new Finding.Lost(1, 5, true), slots))
+            .get(0);
+
+    assertThat(entry.kind()).isEqualTo("missing-commit");
+    assertThat(entry.summary()).endsWith("or was lost again before it was read.");
+  }
+
+  private static Exhibit keptByOneThatWentBack(boolean wentBack) {
+    return ((Exhibit.Loss) loss(53, ""))
+        .seenIn(
+            List.of(
+                new Exhibit.Slot("a", true, null),
+                new Exhibit.Slot("b", true, null),
+                new Exhibit.Slot("c", false, "0 7 8 5", wentBack)));
+  }
+
+  private static Exhibit inOneLife(Transfer later, boolean whole, long passed) {
+    Finding.Lost lost = new Finding.Lost(30, 150, true);
+    return new Exhibit.Lapse(
+        "c", 90, FIRST, 51, true, KEPT, passed, later, true, lost, whole, true);
+  }
+
   private static Stream<String> besideALossOfTheOthers(String itsSlot, boolean exact) {
     Exhibit.Loss loss =
         ((Exhibit.Loss) loss(95, ""))
@@ -224,7 +313,8 @@ class LapseRuleTest {
         null,
         shared,
         new Finding.Lost(30, 150, true),
-        whole);
+        whole,
+        false);
   }
 
   private static Exhibit loss(long at, String keeper) {

@@ -3,7 +3,9 @@ package io.ledgerwatch.audit.judge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Exhibit.Observation;
 import io.ledgerwatch.audit.judge.Exhibit.Source;
@@ -21,7 +23,7 @@ class LendingTest {
 
   @Test
   void whatTheLenderAloneGetsWrongLeavesItsBorrowerUnexamined() {
-    assertThat(entries(stray("a"), stray("f"), wrongRow(3, 40), wrongRow(9, 60)))
+    assertThat(entries(stray("a"), stray("f"), wrongRow(3, 40)))
         .containsExactly("stray-write [a] unexamined [f]");
   }
 
@@ -35,6 +37,49 @@ class LendingTest {
   void anEarlierFaultOfAnotherAccountIsItsOwn() {
     assertThat(entries(stray("a"), wrongRow(9, 40)))
         .containsExactly("damaged-row [f] unexamined []", "stray-write [a] unexamined [f]");
+  }
+
+  @Test
+  void soIsALaterOne() {
+    assertThat(entries(stray("a"), stray("f"), wrongRow(9, 60)))
+        .containsExactly("damaged-row [f] unexamined []", "stray-write [a] unexamined [f]");
+  }
+
+  @Test
+  void unlessTheSearchMayHaveLeftOutFaultsOfTheLender() {
+    assertThat(entries(stray("a"), stray("a", 51), stray("a", 52), stray("a", 53), wrongRow(9, 60)))
+        .containsExactly("stray-write [a] unexamined [f]");
+  }
+
+  @Test
+  void aCommitThatEveryCopyLacksHidesNoWrongRow() {
+    List<Exhibit.Slot> slots = ALL.stream().map(one -> new Exhibit.Slot(one, true, null)).toList();
+    Exhibit loss =
+        new Exhibit.Loss(
+            null,
+            Court.transfer(Outcome.COMMITTED, 37),
+            37,
+            10,
+            99,
+            new Finding.Lost(1, 5, true),
+            slots);
+
+    assertThat(entries(loss, wrongRow(9, 60)))
+        .containsExactly(
+            "damaged-row [f] unexamined []", "missing-commit [a, b, c, f] unexamined []");
+  }
+
+  @Test
+  void aWrongRowThatHealedIsNoOtherFaultThanOneThatLasted() {
+    List<Observation> once = ((Exhibit.Row) wrongRow(5, 40)).observations().subList(0, 2);
+    Exhibit lasted =
+        ((Exhibit.Row) wrongRow(9, 60))
+            .with(List.of(new Observation(Source.RECOVERED_READ, "f", 70, true, "7")));
+    Exhibit healed =
+        new Exhibit.Row(
+            "f", 5, List.of(new Observation(Source.CHECKED, "f", 5, true, "100"), once.get(1)));
+
+    assertThat(entries(healed, lasted)).hasSize(1);
   }
 
   @Test
@@ -61,9 +106,13 @@ class LendingTest {
 
   /** Account 3 is written at version 50, with no transfer. */
   private static Exhibit stray(String copy) {
-    List<Change> changes = List.of(new Change(50, 3, "100", "900"));
+    return stray(copy, 50);
+  }
+
+  private static Exhibit stray(String copy, long at) {
+    List<Change> changes = List.of(new Change(at, 3, "100", "900"));
     return new Exhibit.Step(
-        copy, Exhibit.Grain.POSITION, 50, 50, List.of(3L), changes, List.of(), List.of());
+        copy, Exhibit.Grain.POSITION, at, at, List.of(3L), changes, List.of(), List.of());
   }
 
   private static Exhibit wrongRow(long key, long seenAt) {

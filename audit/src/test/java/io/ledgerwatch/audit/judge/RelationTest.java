@@ -13,7 +13,6 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.judge.Anomaly.Blame;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -552,9 +551,6 @@ class RelationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a search keeps four wrong rows of a copy, which may then have any other",
-      failsWith = "(?s)Expected size: 2 but was: 1.*damaged-row b c")
   void manyDamagedRowsOnOneCopyAndOthersOnAnotherAreTwoEntries() {
     assertThat(
             entries(

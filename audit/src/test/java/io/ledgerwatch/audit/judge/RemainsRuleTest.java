@@ -46,6 +46,27 @@ class RemainsRuleTest {
   }
 
   @Test
+  void aTransferThatItSkippedIsNamedIfItTouchesEveryWrongBalance() {
+    assertThat(ruling(skipped(WRONG))).isEqualTo("MISSING_COMMIT [a] UNPROVEN 50 (40,50]");
+    assertThat(only(skipped(WRONG)).remark()).doesNotContain("earlier");
+    Exhibit more = skipped(WRONG, new Balance(9, "100", 0, "94"));
+    assertThat(ruling(more)).isEqualTo("MISSING_COMMIT [a] UNPROVEN - (40,50]");
+    assertThat(only(more).remark()).contains("earlier");
+    assertThat(ruling(skipped(new Balance(1, "100", 0, "x")))).startsWith("MALFORMED_ROW");
+  }
+
+  private static Exhibit skipped(Balance... balances) {
+    return new Exhibit.Remains(
+        "a",
+        40,
+        60,
+        new Mishaps("halted", null),
+        null,
+        List.of(balances),
+        List.of(transfer(COMMITTED, 50)));
+  }
+
+  @Test
   void aCommitThatItMadeByItselfIsWrongWhateverItWrote() {
     Exhibit local = remains("", new Mishaps.LocalCommit("0-2-1", 45), null);
 

@@ -31,8 +31,9 @@ class RetractionTest {
           null,
           true,
           new Finding.Lost(30, 150, true),
-          true);
-  private static final Exhibit MISREAD =
+          true,
+          false);
+  static final Exhibit MISREAD =
       new Exhibit.Reads(
           new WrongReads(
               "c",

@@ -150,7 +150,18 @@ class WentBackTest {
 
   private Exhibit lapse() {
     return new Exhibit.Lapse(
-        "a", 60, first, position, startKnown, reached, passed, later, false, lost(exact), true);
+        "a",
+        60,
+        first,
+        position,
+        startKnown,
+        reached,
+        passed,
+        later,
+        false,
+        lost(exact),
+        true,
+        false);
   }
 
   private static Finding.Lost lost(boolean exact) {

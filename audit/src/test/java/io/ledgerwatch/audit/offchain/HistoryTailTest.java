@@ -3,12 +3,14 @@ package io.ledgerwatch.audit.offchain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.Setting;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The last commit of a copy that has halted pays 5 from account 3 to 4, and lists no debit. */
@@ -33,5 +35,16 @@ class HistoryTailTest {
   void otherwiseTheRowHadThatBalanceAlready() {
     List<Exhibit.Balance> wrong = List.of(new Exhibit.Balance(9, "100", 0, "70"));
     assertThat(TAIL.wrongSteps(JUDGE, "b", own -> own, wrong)).isEmpty();
+  }
+
+  @Test
+  void aMarkerThatAnotherMemberListsTooBeginsNoBranch() {
+    long key = Heartbeat.KEY + 1;
+    Exhibit.Change shared = new Exhibit.Change(18, key, null, "1");
+    Exhibit.Change own = new Exhibit.Change(20, key, "1", "2");
+    HistoryTail tail =
+        new HistoryTail(List.of(shared, own)).withoutMarkersOf(new HistoryTail(List.of(shared)));
+
+    assertThat(tail.afterItsHeartbeats(Set.of(key), 0)).contains(own);
   }
 }

@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Kind;
@@ -180,6 +181,32 @@ final class BranchExaminer {
         after);
   }
 
+  /**
+   * The same, less the markers that another member has at the same positions. With no transfer of
+   * its own, the first marker after its last heartbeat is taken for the start of its branch.
+   */
+  private CompletableFuture<HistoryTail> ownTail(
+      BranchSearch search, String copy, Window verified) {
+    CompletableFuture<HistoryTail> tail = tail(search, copy, verified.own(copy));
+    List<String> numbered =
+        members.stream().filter(source.auditors().layout()::isNumbered).toList();
+    if (!numbered.contains(copy)
+        || search.doubted().isEmpty()
+        || search.slotsOfStranded(copy).findAny().isPresent()) {
+      return tail;
+    }
+    List<Long> keys = search.doubted().keySet().stream().sorted().limit(MAX_ROWS).toList();
+    return numbered.stream()
+        .filter(other -> !other.equals(copy) && search.present().containsKey(other))
+        .findFirst()
+        .map(
+            other ->
+                tail.thenCombine(
+                    source.tail(other, KeyRange.table(Keys.MARKERS), keys, verified.own(other)),
+                    HistoryTail::withoutMarkersOf))
+        .orElse(tail);
+  }
+
   private CompletableFuture<List<Boolean>> examineAll(
       BranchSearch search, Window verified, boolean exact, Instant since) {
     return CompletableFuture.supplyAsync(search::suspects, source.slowWork())
@@ -209,7 +236,7 @@ final class BranchExaminer {
       Window verified,
       boolean exact,
       Instant since) {
-    return tail(search, copy, verified.own(copy))
+    return ownTail(search, copy, verified)
         .thenCompose(
             tail -> {
               Exhibit.Branch branch =

@@ -55,7 +55,9 @@ record GapExaminer(
    * A crash can take back commits from before the last snapshot, so it first tries from earlier.
    */
   private CompletableFuture<Optional<Change>> lastChange(long key) {
-    if (!start.readOn().contains(sound) && !start.snapshots().containsKey(sound)) {
+    // A history that is worked out from reads puts every sound change at the end of the stretch.
+    if (!auditors.layout().listsCommits(sound)
+        || (!start.readOn().contains(sound) && !start.snapshots().containsKey(sound))) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     long after = start.own(sound);

@@ -65,6 +65,7 @@ final class LapseExaminer {
   private final Audit audit;
   private final FactKeeper keeper;
   private final Weigher weigher;
+  private final Uptimes uptimes;
   private Set<String> unconfirmed = Set.of();
   private final Map<String, Integer> weighings = new HashMap<>();
 
@@ -83,6 +84,7 @@ final class LapseExaminer {
     audit = source.audit();
     keeper = source.keeper();
     weigher = new Weigher(source);
+    uptimes = new Uptimes(source);
   }
 
   /** Whether the last look found something for the first time. */
@@ -116,6 +118,7 @@ final class LapseExaminer {
 
   /** Tells later leaders what this one has read. */
   void noteWhatIsShown() {
+    uptimes.advance();
     Map<String, Shown.Through> now = new TreeMap<>();
     source.writers().forEach(copy -> now.put(copy, shownHere(copy)));
     if (!now.equals(noted.members())) {
@@ -471,8 +474,9 @@ final class LapseExaminer {
       return weight
           .map(sum -> weigher.search(verified.join(), log, own, sum, lost))
           .orElse(completedFuture(Optional.empty()))
-          .thenApplyAsync(
-              search ->
+          .thenCombineAsync(
+              wentBack ? uptimes.hasRunSince(copy, had.heartbeat()) : completedFuture(false),
+              (search, sameLife) ->
                   Optional.of(
                           new Exhibit.Lapse(
                               copy,
@@ -488,7 +492,8 @@ final class LapseExaminer {
                                   lost,
                                   found.totals().amount(),
                                   found.totals().exact() && due.known().logClosed()),
-                              search.filter(SurvivorSearch::isWhole).isPresent()))
+                              search.filter(SurvivorSearch::isWhole).isPresent(),
+                              sameLife))
                       .filter(lapse -> !keeper.judge().anomalies(lapse).isEmpty()),
               source.slowWork());
     }

@@ -21,6 +21,7 @@ import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.Windows;
 import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Shown;
 import io.ledgerwatch.harness.search.LossCount.Found;
 import io.ledgerwatch.harness.search.SlotReader.Due;
 import io.ledgerwatch.harness.search.SlotReader.Look;
@@ -332,6 +333,13 @@ final class LossExaminer {
               }
               return reader
                   .slots(found.get().first(), looks)
+                  // Before the close, a member that has restarted may still be catching up.
+                  .thenCompose(
+                      views ->
+                          fork != null && due.known().logClosed()
+                              ? reader.withSetbacks(
+                                  views, found.get().first(), keeper.facts().part(Shown.NONE))
+                              : CompletableFuture.completedFuture(views))
                   .thenAccept(
                       views ->
                           file(
@@ -374,9 +382,25 @@ final class LossExaminer {
               fork.builtOn().floor(),
               pastTheLoss(looks, fork),
               new Finding.Lost(0, 0, exact && then.logClosed()),
-              views),
+              mayBeUnlisted(fork, looks) ? List.of() : views),
           since);
     }
+  }
+
+  /**
+   * Whether a member that is away may have kept the lost heartbeats out of its history. The others
+   * would then never have been given them, so nothing shows that they lost any.
+   */
+  private boolean mayBeUnlisted(Exhibit.Fork fork, List<Look> looks) {
+    Windows windows = audit.windows();
+    boolean listed =
+        fork.builtOn().lacks(windows.verified().heartbeat())
+            || windows.unverified().stream()
+                .anyMatch(
+                    one ->
+                        one.heartbeat().equals(fork.acknowledged())
+                            && one.readOn().stream().anyMatch(layout::listsCommits));
+    return !listed && !looks.stream().map(Look::copy).toList().containsAll(layout.members());
   }
 
   private void looked(Known then, boolean exact, boolean everyCopy) {

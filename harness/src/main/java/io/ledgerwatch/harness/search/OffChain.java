@@ -42,6 +42,10 @@ final class OffChain {
   private final FactKeeper keeper;
   private final BranchExaminer branches;
   private final Map<String, Watch> watches = new LinkedHashMap<>();
+
+  /** The copies that may hold half a commit. They are looked at only once they stand still. */
+  private final Map<String, Watch> rowByRow = new LinkedHashMap<>();
+
   private final Looks branchLooks;
   private final LapseExaminer lapses;
   private final Looks lapseLooks;
@@ -57,6 +61,13 @@ final class OffChain {
 
     Watch(RemainsExaminer examiner) {
       this.examiner = examiner;
+    }
+
+    void note(Window read) {
+      if (read.ordinal() != window) {
+        window = read.ordinal();
+        since = loop.nanoTime();
+      }
     }
 
     boolean isStalled() {
@@ -75,9 +86,8 @@ final class OffChain {
     lapseLooks = new Looks(loop);
     survivors = new SurvivorExaminer(source);
     for (String copy : source.auditors().layout().copies()) {
-      if (source.auditors().layout().kind(copy).atomic()) {
-        watches.put(copy, new Watch(new RemainsExaminer(source, copy)));
-      }
+      (source.auditors().layout().kind(copy).atomic() ? watches : rowByRow)
+          .put(copy, new Watch(new RemainsExaminer(source, copy)));
     }
   }
 
@@ -132,6 +142,13 @@ final class OffChain {
           List.of(known.logClosed() && maySplit(), lapses.accusations()), () -> lapses.look(known));
     }
     survivors.advance();
+    rowByRow.forEach(
+        (copy, watch) -> {
+          watch.note(lastRead(copy));
+          if (watch.isStalled() && keeper.facts().clean()) {
+            watch.looks.start(false, () -> watch.examiner.look(null, Cause.NONE));
+          }
+        });
     Facts facts = keeper.facts();
     boolean stuck =
         facts.phase() == RunState.Phase.CLOSING && facts.clock().stalledMillis() > STUCK_MILLIS;
@@ -143,10 +160,7 @@ final class OffChain {
     watches.forEach(
         (copy, watch) -> {
           Window read = lastRead(copy);
-          if (read.ordinal() != watch.window) {
-            watch.window = read.ordinal();
-            watch.since = loop.nanoTime();
-          }
+          watch.note(read);
           boolean stalled = watch.isStalled();
           watch.unexplained = noCause || unexplained.test(copy);
           Cause cause = cause(watch, stuck);

@@ -77,7 +77,48 @@ record ReceiptPositions(
                     placement.logged(),
                     placement.copies().stream()
                         .map(shown -> refine(placement, shown, answers))
+                        .toList()))
+        .thenCompose(this::withOwnPositions);
+  }
+
+  /** If the member whose positions count gave none, the other members are asked for their own. */
+  private CompletableFuture<Exhibit> withOwnPositions(Placement placement) {
+    Layout layout = auditors.layout();
+    List<Shown> others =
+        placement.copies().stream()
+            .filter(
+                shown ->
+                    layout.members().contains(shown.copy())
+                        && !layout.hasMembersPositions(shown.copy())
+                        && end.readOn().contains(shown.copy()))
+            .filter(
+                shown -> shown.receipts().size() == 1 && shown.receipts().get(0).after() != null)
+            .toList();
+    return ask(others, this::slotHistory)
+        .thenApply(
+            answers ->
+                new Placement(
+                    placement.id(),
+                    placement.logged(),
+                    placement.copies().stream()
+                        .map(shown -> withOwnPosition(shown, answers.get(shown)))
                         .toList()));
+  }
+
+  private static Shown withOwnPosition(Shown shown, @Nullable Capture answer) {
+    if (answer == null) {
+      return shown;
+    }
+    Write write = shown.receipts().get(0);
+    Long own =
+        RowSearch.changes(answer).stream()
+            .filter(change -> Objects.equals(change.after(), write.slot().after()))
+            .map(Exhibit.Change::own)
+            .findFirst()
+            .orElse(null);
+    Write placed = new Write(write.position(), write.commit(), write.slot(), write.after(), own);
+    return new Shown(
+        shown.copy(), shown.numbered(), shown.heartbeatAt(), List.of(placed), shown.rows());
   }
 
   private <K> CompletableFuture<Map<K, Capture>> ask(

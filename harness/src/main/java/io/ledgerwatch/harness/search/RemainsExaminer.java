@@ -1,11 +1,14 @@
 package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Text;
@@ -83,7 +86,10 @@ final class RemainsExaminer {
     reading = false;
     return source
         .mishaps(copy, verified.own(copy))
-        .thenApply(told -> told.orElse(Mishaps.NONE))
+        .thenApply(
+            told ->
+                told.map(one -> isAtomic() ? one : new Mishaps(one.halt(), null))
+                    .orElse(Mishaps.NONE))
         .thenCompose(
             mishaps ->
                 (mishaps.equals(Mishaps.NONE)
@@ -118,6 +124,11 @@ final class RemainsExaminer {
                                 keeper.now(),
                                 List.of("Asked the copy for commits that it made by itself.")),
                         source.audit().scope()));
+  }
+
+  /** If not, it may hold half a commit, so only a row that is missing or no balance is wrong. */
+  private boolean isAtomic() {
+    return source.auditors().layout().kind(copy).atomic();
   }
 
   private boolean isMember() {
@@ -157,25 +168,48 @@ final class RemainsExaminer {
         search.thenCompose(
             found ->
                 found.isPresent() && withAccounts
-                    ? source
-                        .rows(verified)
+                    ? (isAtomic()
+                            ? source.rows(verified)
+                            : CompletableFuture.completedFuture(Optional.<Capture>empty()))
                         .thenApplyAsync(found.get()::wrongBalances, source.slowWork())
                         .thenApplyAsync(this::haveRead, source.audit().scope())
                     : CompletableFuture.completedFuture(List.of()));
-    CompletableFuture<Long> bound =
-        balances.thenComposeAsync(read -> newest(placed), source.audit().scope());
+    CompletableFuture<List<Transfer>> skipped =
+        balances.thenComposeAsync(
+            wrong ->
+                wrong.isEmpty() || mishaps.halt().isEmpty()
+                    ? CompletableFuture.completedFuture(List.of())
+                    : skipped(search.join().orElseThrow(), verified),
+            source.audit().scope());
+    CompletableFuture<Long> bound = skipped.thenCompose(read -> newest(placed));
     return bound.thenCombineAsync(
         tail,
         (through, end) -> {
           List<Exhibit.Balance> wrong = balances.join();
-          Exhibit.Kept kept = search.join().map(found -> found.kept(end)).orElse(null);
+          Exhibit.Kept kept =
+              search.join().filter(any -> isAtomic()).map(found -> found.kept(end)).orElse(null);
           List<Exhibit> all =
               new ArrayList<>(end.wrongSteps(keeper.judge(), copy, position, wrong));
-          all.add(new Exhibit.Remains(copy, progress.position(), through, mishaps, kept, wrong));
+          all.add(
+              new Exhibit.Remains(
+                  copy, progress.position(), through, mishaps, kept, wrong, skipped.join()));
           all.removeIf(exhibit -> keeper.judge().anomalies(exhibit).isEmpty());
           return all;
         },
         source.slowWork());
+  }
+
+  /** Where replies give no order, the first member's history does. Completes on the loop. */
+  private CompletableFuture<List<Transfer>> skipped(RemainsSearch search, Window verified) {
+    String first = source.auditors().layout().members().get(0);
+    boolean byReplies = source.auditors().layout().repliesHavePositions();
+    CompletableFuture<HistoryTail> order =
+        byReplies
+            ? CompletableFuture.completedFuture(HistoryTail.NONE)
+            : source.tail(first, KeyRange.table(Keys.RECEIPTS), verified.own(first));
+    return order
+        .thenApplyAsync(listed -> search.skipped(listed, byReplies), source.slowWork())
+        .thenApplyAsync(found -> found, source.audit().scope());
   }
 
   /** A copy with the members' positions gives its own bound, also if no history has heartbeats. */

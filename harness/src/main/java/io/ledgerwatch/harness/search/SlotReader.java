@@ -4,6 +4,7 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
@@ -11,13 +12,16 @@ import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.judge.Exhibit.Slot;
+import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.facts.Shown;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -93,6 +97,43 @@ final class SlotReader {
                                 isCurrent(answer.getKey(), transfer),
                                 RowSearch.values(answer.getValue()).get(key)))
                     .toList());
+  }
+
+  /** The same slots, each saying whether its member now lacks a heartbeat that it had shown. */
+  CompletableFuture<List<Slot>> withSetbacks(List<Slot> views, Transfer transfer, Shown shown) {
+    long key = Streams.slotKey(transfer.stream(), transfer.sequence(), slots);
+    List<Slot> behind =
+        views.stream()
+            .filter(one -> !one.current() && shown.members().containsKey(one.copy()))
+            .filter(one -> Receipt.reached(Text.receipt(key, one.value())) > transfer.sequence())
+            .toList();
+    return auditors
+        .patience()
+        .some(
+            loop,
+            LIMIT,
+            behind,
+            one ->
+                withSetback(
+                    one, key, Objects.requireNonNull(shown.members().get(one.copy())).heartbeat()))
+        .thenApply(answers -> views.stream().map(one -> answers.getOrDefault(one, one)).toList());
+  }
+
+  /** The slot is read again last, as the member may have gone over to the others meanwhile. */
+  private CompletableFuture<Slot> withSetback(Slot view, long key, Heartbeat had) {
+    return Present.row(store, view.copy(), Heartbeat.KEY)
+        .thenCompose(
+            marker ->
+                Heartbeat.read(marker, 0).lacks(had)
+                    ? Present.row(store, view.copy(), key)
+                        .thenApply(
+                            slot ->
+                                new Slot(
+                                    view.copy(),
+                                    false,
+                                    view.value(),
+                                    Objects.equals(view.value(), Text.of(slot, 0))))
+                    : CompletableFuture.completedFuture(view));
   }
 
   /** Some rows of a copy, which show no less than a look did. */

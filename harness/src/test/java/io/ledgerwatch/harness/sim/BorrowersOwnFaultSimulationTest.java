@@ -7,7 +7,6 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -20,9 +19,6 @@ class BorrowersOwnFaultSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a borrower is not examined once the member that lends it history is wrong",
-      failsWith = "only \\[primary] blamed.*unexamined \\[follower]")
   void alsoIfThatMemberIsTheLender() {
     play("primary");
   }

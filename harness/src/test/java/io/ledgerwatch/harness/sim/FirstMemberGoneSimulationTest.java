@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Streams;
@@ -13,7 +14,6 @@ import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Commit;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -24,20 +24,19 @@ class FirstMemberGoneSimulationTest {
 
   @Test
   void withNoRowHistoryACommitThatItNeverPlacedIsNotPutAtTheEndOfItsWindow() {
-    assertThat(goneInTheSearch()).containsKey("bounded");
+    assertThat(goneInTheSearch(false)).containsKey("bounded");
   }
 
   @Test
-  @KnownIssue(
-      value = "a commit is named only by the first member's position for it",
-      failsWith = "not to contain key:\\s+\"bounded\"")
   void thatCommitIsNamedFromTheOtherMembers() {
-    assertThat(goneInTheSearch()).doesNotContainKey("bounded");
+    assertThat(goneInTheSearch(true)).doesNotContainKey("bounded");
   }
 
-  private static Map<String, Integer> goneInTheSearch() {
+  private static Map<String, Integer> goneInTheSearch(boolean othersAnswer) {
     return Schedules.requireAllHold(
-        4, Schedules.withModes(GoneInTheSearch::new, Mode.OWN_POSITIONS, Mode.NO_HISTORY));
+        4,
+        Schedules.withModes(
+            seed -> new GoneInTheSearch(seed, othersAnswer), Mode.OWN_POSITIONS, Mode.NO_HISTORY));
   }
 
   @Test
@@ -51,9 +50,11 @@ class FirstMemberGoneSimulationTest {
   /** It goes when it is asked for the slot of a refused transfer that was applied. */
   private static final class GoneInTheSearch extends BugSchedule {
     private final Plant plant = new Plant(Bug.ABORTED_BUT_APPLIED, null, 1);
+    private final boolean othersAnswer;
 
-    GoneInTheSearch(long seed) {
+    GoneInTheSearch(long seed, boolean othersAnswer) {
       super(seed);
+      this.othersAnswer = othersAnswer;
       troubled = false;
       reading = false;
     }
@@ -68,11 +69,15 @@ class FirstMemberGoneSimulationTest {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public CompletableFuture<Rows> read(String copy, long version, long[] keys) {
-          if (copy.equals("primary")
-              && keys.length == 1
+          if (keys.length == 1
               && spec.auditors().contains(node.self())
               && plant.struck().stream().anyMatch(one -> slotOf(one) == keys[0])) {
-            cluster.copy(copy).goDown(FOR_GOOD);
+            if (copy.equals("primary")) {
+              cluster.copy(copy).goDown(FOR_GOOD);
+            } else if (!othersAnswer) {
+              return CompletableFuture.failedFuture(
+                  new StoreException(StoreException.Kind.UNAVAILABLE, "no answer"));
+            }
           }
           return super.read(copy, version, keys);
         }

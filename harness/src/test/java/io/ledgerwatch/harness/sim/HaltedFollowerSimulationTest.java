@@ -7,7 +7,6 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -24,9 +23,6 @@ class HaltedFollowerSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "it may hold half a commit, so it is never read as it is",
-      failsWith = "the follower lacks a row.*committed=[1-9].*INCONCLUSIVE.*closing-incomplete")
   void soIsAnyOther() {
     play(false);
   }

@@ -3,7 +3,6 @@ package io.ledgerwatch.harness.sim;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -11,9 +10,6 @@ import org.junit.jupiter.api.Test;
 /** A member with no history stores the right rows, and answers with none for 40 s. */
 class LongEmptyReadsSimulationTest {
   @Test
-  @KnownIssue(
-      value = "with no history, a loss is taken back only by a right read within 10 s",
-      failsWith = "no row was lost.*lost-history-[0-9]+-replica-2")
   void thatIsAWrongReadAndNoLoss() {
     Schedules.requireAllHold(
         2, Schedules.where(NoRows::new, one -> one.modes.equals(Set.of(Mode.NO_HISTORY))));

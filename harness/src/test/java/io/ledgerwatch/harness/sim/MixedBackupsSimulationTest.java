@@ -3,7 +3,6 @@ package io.ledgerwatch.harness.sim;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Outcast;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -15,9 +14,6 @@ class MixedBackupsSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "only the first lost transfer is looked for, and that member has it",
-      failsWith = "(?s)is not blamed.*still on replica-2")
   void alsoIfTheStoreGoesOnFromTheOlderBackup() {
     Schedules.requireAllHold(1, Schedules.withNoMode(seed -> new MixedBackups(seed, true)));
   }

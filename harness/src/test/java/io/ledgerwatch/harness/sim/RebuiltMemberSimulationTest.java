@@ -6,7 +6,6 @@ import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
 import io.ledgerwatch.harness.sim.store.Plant;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -18,12 +17,15 @@ class RebuiltMemberSimulationTest {
   private static final String MEMBER = "replica-2";
 
   @Test
-  @KnownIssue(
-      value = "a halted member is judged only by its balances and its own slots",
-      failsWith = "no entry for SKIPPED_ENTRY.*stray-write-[0-9]+-replica-2: commit null")
   void theSkippedCommitIsNamed() {
     Schedules.requireAllHold(
         3, Schedules.where(Rebuilt::new, one -> one.modes.equals(Set.of(Mode.NO_OLD_READS))));
+  }
+
+  @Test
+  void soItIsWhereRepliesHaveNoPositions() {
+    Schedules.requireAllHold(
+        2, Schedules.withModes(Rebuilt::new, Mode.NO_OLD_READS, Mode.OWN_POSITIONS));
   }
 
   private static final class Rebuilt extends BugSchedule {

@@ -5,7 +5,6 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -16,9 +15,6 @@ class UnlistedHeartbeatSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "once that member has left, every copy seems to have lost the heartbeat",
-      failsWith = "(?s)a sound copy is blamed.*lost-history-[0-9]+-primary-replica-1")
   void theOthersAreNotBlamedIfItLeavesUnseen() {
     Schedules.requireStillHold(Schedules.withModes(Leaves::new, Mode.NO_OLD_READS), 1);
   }
