@@ -6,11 +6,11 @@ A test that is changed with the product can hide a bug. A model that wrote none 
 
 | test | change | judgement |
 |---|---|---|
-| `OpenSeedsSimulationTest` | searches 30 seeds for its bug | **Looser:** it passes over every other failure, a false alarm too. It should pass over only failures to settle. |
-| `OwnTotalSimulationTest` | a total with no marker fails, a refused one bars the pass, a slow one is awaited | Follows the fix. **One assertion was lost,** that a pass lists no total as unchecked. |
+| `OpenSeedsSimulationTest` | searches 30 seeds for its bug | It passed over every other failure, a false alarm too. It now passes over only failures to settle. |
+| `OwnTotalSimulationTest` | a total with no marker fails, a refused one bars the pass, a slow one is awaited | Follows the fix. One assertion was lost, that a pass lists no total as unchecked. It is back. |
 | `ReadAuditTest` | "nothing is judged before this leader" begins one window earlier | The moved case is now a suspicion, which is stricter. What is left **asserts a miss**: `LateBalanceChangeTest` shows it as a known issue. |
 | `ClosingTest`, `MissingRepliesTest`, `LastCallTest` | no sentence on silent nodes or unheard streams | The verdicts are the same, and an open suspicion now bars the pass. But the report says less, and that is right only where the silent node's disk is read. |
-| `RunSchedule` | a sound run may be `history-lost` if all three members were reseeded | Follows the fix. It is wider than the fix, as the three gaps need not overlap. |
+| `RunSchedule` | a sound run may be `history-lost` if all three members were reseeded | Follows the fix. It was wider than the fix, and now needs the three gaps to overlap. |
 | `PostgresGapIT` | `pg_upgrade` is `history-lost` | Follows the fix, at the cost of a sound run's pass. It still requires no finding, and the swap verified. |
 | `TableSwapSimulationTest` | its mark as a known issue is gone | Stricter, but one seed is weak proof of the fix. |
 | `ReadingTest`, `ReadSimulationTest`, `SuspectsTest`, `DoubtAuditTest`, `ReadersTest`, `DropWatchTest`, `BorrowerSimulationTest`, `PartSnapshotSimulationTest`, `MissedUpdatesTest`, `RelationTest`, `ChunkMapTest` | they asserted giving up, a miss or a guess, or used what the fix replaced | Right. |

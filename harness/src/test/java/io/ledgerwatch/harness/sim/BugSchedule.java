@@ -138,6 +138,7 @@ class BugSchedule extends RunSchedule {
     // A wrong answer can be lost on its way, or go to a reader that has no use for that row.
     if (bug.place() == Bug.Place.READ) {
       return troubled
+          || leadersDie
           || reading
           || modes.contains(Mode.NO_HISTORY)
           || modes.contains(Mode.NO_OLD_READS);
@@ -159,7 +160,7 @@ class BugSchedule extends RunSchedule {
   }
 
   private boolean describes(Finding entry, Plant plant) {
-    if (!entry.copies().equals(plant.copies())) {
+    if (!entry.copies().equals(plant.copies()) || !boundsHold(entry, plant)) {
       return false;
     } else if (isOnABorrower(plant) && !modes.contains(Mode.NO_HISTORY)) {
       return !entry.firstProven() && describesOnABorrower(entry, plant);
@@ -171,6 +172,19 @@ class BugSchedule extends RunSchedule {
               && plant.struck().stream().anyMatch(one -> one.version() == named));
     }
     return isExact(entry, plant);
+  }
+
+  /** Some strike lies within the entry's bounds, or undid the commit that does. */
+  private boolean boundsHold(Finding entry, Plant plant) {
+    if (plant.bug().place() == Bug.Place.READ) {
+      return entry.goodThrough() < entry.badAt();
+    }
+    if (plant.struck().isEmpty()) {
+      return entry.goodThrough() <= plant.rightThrough() && plant.readsWrongFrom() <= entry.badAt();
+    }
+    return plant.hasUndone(cluster, entry.badAt())
+        || plant.struck().stream()
+            .anyMatch(one -> entry.goodThrough() < one.version() && one.version() <= entry.badAt());
   }
 
   private boolean isExact(Finding entry, Plant plant) {
@@ -195,7 +209,7 @@ class BugSchedule extends RunSchedule {
     }
     return named == null
         ? entry.goodThrough() <= plant.rightThrough() && plant.rightThrough() < entry.badAt()
-        : entry.kind().equals(Kind.UNDONE_COMMIT.label())
+        : (entry.kind().equals(Kind.UNDONE_COMMIT.label()) && plant.hasUndone(cluster, named))
             || plant.struck().stream().anyMatch(one -> one.version() == named);
   }
 

@@ -272,26 +272,31 @@ final class FleetSchedule extends RunSchedule {
   /** By now most launchers have told what they did. A fleet that is swamped is slow to simulate. */
   private void weighTrouble() {
     nodes.forEach(node -> world.machine(node).reset());
-    world.after(
-        WEIGHED_NANOS,
-        () -> {
-          loadInTrouble = FleetLoad.of(world, spec, lastLeader, WEIGHED_NANOS);
-          loadInTrouble
-              .byRole()
-              .forEach(
-                  (role, node) ->
-                      require(
-                          node.busy() < MOST_BUSY,
-                          Invariant.SETTLES,
-                          "the busiest " + role + " is swamped",
-                          state(lastLeader)));
-        });
+    world.after(WEIGHED_NANOS, () -> requireNoneSwamped(WEIGHED_NANOS));
+  }
+
+  /** Weighs the time since {@link #weighTrouble}, if there has been enough of it. */
+  private void requireNoneSwamped(long nanos) {
+    if (nanos < WEIGHED_NANOS) {
+      return;
+    }
+    loadInTrouble = FleetLoad.of(world, spec, lastLeader, nanos);
+    loadInTrouble
+        .byRole()
+        .forEach(
+            (role, node) ->
+                require(
+                    node.busy() < MOST_BUSY,
+                    Invariant.SETTLES,
+                    "the busiest " + role + " is swamped",
+                    state(lastLeader)));
   }
 
   /** A bug must be named without them, but a pass needs every log group. */
   private void mend() {
     if (!away.isEmpty()) {
       note("mended");
+      requireNoneSwamped(world.nowNanos() - troubleAt - DEEDS_SPREAD_NANOS);
       nodes.stream().filter(away::contains).forEach(node -> harm(node, false));
       away.clear();
       mended = true;

@@ -79,6 +79,13 @@ final class LapseSchedule extends RunSchedule {
     }
   }
 
+  /** Whether the member made that commit by itself, and had acknowledged no transfer before it. */
+  private boolean beginsItsBranch(long position) {
+    return outcast.ownCommits().containsKey(position)
+        && outcast.ownCommits().headMap(position).values().stream()
+            .noneMatch(one -> one.isTransfer() && isRemembered(one));
+  }
+
   private boolean isVerified(Commit commit) {
     return states().stream()
         .allMatch(state -> state.verifiedThrough().getOrDefault(MEMBER, 0L) >= commit.version());
@@ -122,7 +129,8 @@ final class LapseSchedule extends RunSchedule {
       require(
           entry.goodThrough() < first
               && backup < entry.badAt()
-              && (!byMembers || (backup < named && named <= first)),
+              && (!byMembers
+                  || (skipped ? backup < named && named <= first : beginsItsBranch(named))),
           Invariant.RIGHT_FINDING,
           "it lost " + first,
           report);

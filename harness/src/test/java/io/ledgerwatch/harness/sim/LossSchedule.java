@@ -97,10 +97,16 @@ class LossSchedule extends RunSchedule {
         "wrong kind" + truly,
         report);
     List<String> losers = Cluster.COPIES.stream().filter(copy -> !copy.equals(staying)).toList();
-    // Lost messages can keep a copy out of reach until the run gives up on it.
-    List<String> examined =
-        losers.stream().filter(copy -> !troubled || !entry.unexamined().contains(copy)).toList();
-    require(entry.copies().equals(examined), broken, "wrong copies" + truly, report);
+    // A copy that takes rows in any order may show a new heartbeat before any slot.
+    List<String> readable =
+        losers.stream()
+            .filter(copy -> !(modes.contains(Mode.ROW_BY_ROW) && cluster.borrows(copy)))
+            .toList();
+    require(
+        entry.copies().equals(losers) || entry.copies().equals(readable),
+        broken,
+        "wrong copies" + truly,
+        report);
     require(
         report.verifiedTransfers() <= cluster.transfers(),
         broken,
@@ -127,7 +133,7 @@ class LossSchedule extends RunSchedule {
     Long named = entry.firstBadCommit();
     world.mark(named == null ? "loss bounded" : "loss named");
     if (named == null) {
-      return (modes.contains(Mode.OWN_POSITIONS) || (mayLackRecords() && !entry.lost().exact()))
+      return (modes.contains(Mode.OWN_POSITIONS) || mayLackRecords())
           && entry.goodThrough() < first.version()
           && lost.get(0).version() <= entry.badAt();
     }
@@ -143,7 +149,9 @@ class LossSchedule extends RunSchedule {
 
   /** Whether the schedule has kept some replies from the log's count. */
   private boolean mayLackRecords() {
-    return troubled || shortLog || hasLostReplies();
+    return shortLog
+        || hasLostReplies()
+        || lost.stream().anyMatch(one -> one.isTransfer() && one.heardBy() == null);
   }
 
   private boolean counts(Finding.Lost said, List<Commit> least, List<Commit> most) {

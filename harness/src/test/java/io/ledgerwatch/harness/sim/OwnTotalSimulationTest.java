@@ -157,6 +157,7 @@ class OwnTotalSimulationTest {
       if (!strike.fails) {
         requirePass(report);
         assertThat(report.checkedThrough()).containsKey(Check.SUM);
+        assertThat(report.notChecked()).noneMatch(line -> line.contains("total that replica-1"));
         return;
       }
 

@@ -27,7 +27,9 @@ final class Reports {
     Object ending =
         state.findings().isEmpty() || state.ending() == null
             ? state.ending()
-            : state.ending().verdict();
+            : state.ending().verdict()
+                + " "
+                + state.ending().reasons().stream().map(one -> one.code()).distinct().toList();
     String head =
         "%s under %s, %s, %s".formatted(state.phase(), state.leader(), state.counts(), ending);
     return Stream.concat(Stream.of(head), findings).collect(Collectors.joining("\n"));

@@ -22,6 +22,7 @@ import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Commit;
 import io.ledgerwatch.harness.sim.store.Mode;
+import io.ledgerwatch.harness.sim.store.SimCopy;
 import io.ledgerwatch.harness.worker.Fencer;
 import io.ledgerwatch.harness.worker.Load;
 import java.time.Duration;
@@ -53,6 +54,8 @@ abstract class RunSchedule extends Schedule {
   /** The first election, the opening and the closing take about this long around the load. */
   private static final Duration AROUND_LOAD = Duration.ofSeconds(4);
 
+  private static final int LEADERS_KILLED = 8;
+
   private record Cue(long loadMillis, Runnable action) {}
 
   final Set<Mode> modes;
@@ -64,6 +67,9 @@ abstract class RunSchedule extends Schedule {
 
   /** Whether the members also read all the time, which finds some faults before the audit does. */
   boolean reading = world.chance(0.3);
+
+  /** Whether {@link #killEachLeader} was asked for. */
+  boolean leadersDie;
 
   private final Map<String, AuditorNode> members = new TreeMap<>();
   private final Map<String, Saved> shelves = new HashMap<>();
@@ -150,6 +156,19 @@ abstract class RunSchedule extends Schedule {
     cues.add(new Cue(world.random().nextLong(fromMillis, toMillis), action));
   }
 
+  /** Kills whoever leads, again and again, from early in the load through the close. */
+  final void killEachLeader() {
+    leadersDie = true;
+    underLoad(1, 2000, () -> killLeader(LEADERS_KILLED));
+  }
+
+  private void killLeader(int left) {
+    leader().ifPresent(node -> faults.kill(node, world.nanosBetween(500, 1500)));
+    if (left > 1) {
+      world.after(world.nanosBetween(1800, 3000), () -> killLeader(left - 1));
+    }
+  }
+
   /** Sets how far the log reaches back beyond what is verified. */
   final void keepSegments(int segments) {
     spec.logGroups().forEach(group -> group.forEach(node -> disk(node).keep(segments)));
@@ -180,7 +199,7 @@ abstract class RunSchedule extends Schedule {
 
   /**
    * A sound store passes, unless a worker's disk went with replies that nobody else had, or every
-   * member's history was replaced.
+   * member's history was replaced at once.
    */
   final void requirePass(RunState report) {
     require(report.findings().isEmpty(), Invariant.NO_FALSE_ALARM, "accused", report);
@@ -202,14 +221,31 @@ abstract class RunSchedule extends Schedule {
 
   private boolean lacksOnlyWhatNoMemberKept(RunState report) {
     List<Reason> reasons = report.ending().reasons();
-    return Stream.of("primary", "replica-1", "replica-2")
-            .allMatch(member -> cluster.copy(member).wasReseeded())
+    return wereReseededTogether()
         && !reasons.isEmpty()
         && reasons.stream()
             .allMatch(
                 one ->
                     one.code() == ReasonCode.HISTORY_LOST
                         && one.text().contains("no member's history"));
+  }
+
+  /** Whether every member had gone down before any of them was back. */
+  private boolean wereReseededTogether() {
+    List<List<SimCopy.Reseed>> members =
+        Stream.of("primary", "replica-1", "replica-2")
+            .map(member -> cluster.copy(member).reseeds())
+            .toList();
+    return members.stream()
+        .flatMap(List::stream)
+        .mapToLong(SimCopy.Reseed::fromNanos)
+        .anyMatch(
+            at ->
+                members.stream()
+                    .allMatch(
+                        its ->
+                            its.stream()
+                                .anyMatch(one -> one.fromNanos() <= at && at < one.untilNanos())));
   }
 
   private boolean lacksOnlyReplies(RunState report) {

@@ -20,7 +20,11 @@ final class Schedules {
   private static final int FAILURES_SHOWN = 8;
 
   /** How a schedule failed. */
-  record Failure(long seed, Throwable cause, String report) {}
+  record Failure(long seed, Throwable cause, String report) {
+    boolean breaks(Broken.Invariant invariant) {
+      return cause instanceof Broken it && it.invariant() == invariant;
+    }
+  }
 
   private Schedules() {}
 
@@ -63,14 +67,16 @@ final class Schedules {
 
   /**
    * Plays seeds in turn up to the first that fails in this way. An open bug is shown so, as every
-   * change of timing draws anew which seeds meet it.
+   * change of timing draws anew which seeds meet it. A seed that is only slow to settle in another
+   * way is passed over; any worse failure is thrown.
    */
   static void requireNoneShows(String failure, LongFunction<Schedule> schedules, LongStream seeds) {
     Pattern pattern = Pattern.compile(failure, Pattern.DOTALL);
     seeds
         .mapToObj(seed -> play(seed, schedules, new HashMap<>()))
         .flatMap(Optional::stream)
-        .filter(one -> pattern.matcher(one.report()).find())
+        .filter(
+            one -> pattern.matcher(one.report()).find() || !one.breaks(Broken.Invariant.SETTLES))
         .findFirst()
         .ifPresent(
             one -> {
@@ -104,7 +110,7 @@ final class Schedules {
         .parallel()
         .mapToObj(seed -> play(seed, schedules, new HashMap<>()))
         .flatMap(Optional::stream)
-        .anyMatch(failure -> failure.cause() instanceof Broken it && it.invariant() == invariant);
+        .anyMatch(failure -> failure.breaks(invariant));
   }
 
   private static Optional<Failure> play(

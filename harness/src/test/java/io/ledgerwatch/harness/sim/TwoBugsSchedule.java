@@ -1,16 +1,22 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Two bugs of different shapes, or on different copies, armed at once. They are two entries. */
 final class TwoBugsSchedule extends BugSchedule {
   TwoBugsSchedule(long seed) {
-    super(seed);
+    this(seed, UnaryOperator.identity());
+  }
+
+  TwoBugsSchedule(long seed, UnaryOperator<RunSpec> change) {
+    super(seed, change);
     // A copy that lists no changes gets one entry for all that is wrong with it.
     modes.remove(Mode.NO_HISTORY);
   }

@@ -91,6 +91,7 @@ public enum Bug {
 
   void armed(Cluster cluster, Plant plant) {
     plant.armedAt = cluster.version();
+    plant.readsWrongFrom = plant.armedAt;
     if (this == SLIPPED_NUMBERS) {
       cluster.copy(plant.copy).slip();
     } else if (this == REORDERED_ENTRY) {
@@ -106,6 +107,15 @@ public enum Bug {
               .findFirst()
               .orElseThrow();
       SimCopy copy = cluster.copy(plant.copy);
+      // Rot changes the row as it was last written, which is also what old reads give.
+      plant.readsWrongFrom =
+          cluster.modes.contains(Mode.NO_OLD_READS)
+              ? copy.version()
+              : cluster.log.stream()
+                  .filter(one -> one.version <= copy.version() && one.touches(key))
+                  .mapToLong(Commit::version)
+                  .max()
+                  .orElse(0);
       copy.rot(key, plus(copy.value(key), ROT));
       plant.accounts.add(key);
       plant.note();

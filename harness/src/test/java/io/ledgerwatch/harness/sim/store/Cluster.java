@@ -195,10 +195,15 @@ public final class Cluster {
         .anyMatch(held -> held.fences() && held.sequence() == transfer.receipt.sequence());
   }
 
-  /** Whether every account of a copy now has the first member's balance. */
+  /** Whether every account of a copy now has the balance of a member with no bug of its own. */
   public boolean hasHealed(String copy) {
+    String sound =
+        COPIES.stream()
+            .filter(one -> plants.stream().noneMatch(plant -> one.equals(plant.copy)))
+            .findFirst()
+            .orElseThrow();
     return LongStream.range(0, bank.accounts())
-        .allMatch(key -> Objects.equals(copy(copy).value(key), copy(COPIES.get(0)).value(key)));
+        .allMatch(key -> Objects.equals(copy(copy).value(key), copy(sound).value(key)));
   }
 
   SimStore.Witness witness() {

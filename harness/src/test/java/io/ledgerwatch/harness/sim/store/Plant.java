@@ -27,6 +27,8 @@ public final class Plant {
   /** The version of the store when the bug was armed. */
   long armedAt;
 
+  long readsWrongFrom;
+
   /** Whether it swaps neighbours that share no row, in place of two commits to one account. */
   boolean apart;
 
@@ -70,6 +72,28 @@ public final class Plant {
   /** The store's last version that the bug cannot have touched. */
   public long rightThrough() {
     return struck.stream().mapToLong(one -> one.version - 1).min().orElse(armedAt);
+  }
+
+  /** For a bug with no bad commit, the first version at which a read can show it. */
+  public long readsWrongFrom() {
+    return readsWrongFrom;
+  }
+
+  /** Whether an old write that it applied late or again has replaced what a version wrote. */
+  public boolean hasUndone(Cluster cluster, long version) {
+    if (bug == Bug.REORDERED_ENTRY) {
+      return cluster.log.stream()
+          .anyMatch(one -> one.version == version && one.onCopy.containsKey(copy));
+    }
+    return bug == Bug.DUPLICATED_ENTRY
+        && cluster.log.stream()
+            .filter(undone -> undone.version == version)
+            .anyMatch(
+                undone ->
+                    struck.stream()
+                        .filter(one -> one.version >= version)
+                        .flatMap(one -> one.on(copy).stream().skip(one.writes.size()))
+                        .anyMatch(again -> undone.touches(again.key())));
   }
 
   /** The bad commits, in order; none if the bug leaves no commit to blame. */

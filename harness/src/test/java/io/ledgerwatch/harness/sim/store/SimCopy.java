@@ -44,6 +44,9 @@ public final class SimCopy {
   /** The commits of one version, and when this copy may apply them. */
   private record Due(long at, long version, long slip, List<Commit> commits) {}
 
+  /** From when until when it was down, before it came back with no history. */
+  public record Reseed(long fromNanos, long untilNanos) {}
+
   /** What reads give while the stored rows and the history stay right. */
   public enum ReadFault {
     NO_ROWS,
@@ -61,7 +64,7 @@ public final class SimCopy {
   private final NavigableMap<Long, Long> positions = new TreeMap<>(Map.of(0L, 0L));
 
   private final Deque<Due> pending = new ArrayDeque<>();
-  private boolean reseeded;
+  private final List<Reseed> reseeds = new ArrayList<>();
   private long batchNanos;
   private long slip;
   private long collectedBelow;
@@ -132,7 +135,7 @@ public final class SimCopy {
 
   /** Goes down, and comes back with the rows of that moment and no history. */
   public void reseed(long nanos) {
-    reseeded = true;
+    reseeds.add(new Reseed(world.nowNanos(), world.nowNanos() + nanos));
     goDown(nanos);
     world.after(
         nanos - 1,
@@ -377,7 +380,7 @@ public final class SimCopy {
     return cell;
   }
 
-  public boolean wasReseeded() {
-    return reseeded;
+  public List<Reseed> reseeds() {
+    return reseeds;
   }
 }
