@@ -12,7 +12,10 @@ public interface Drops {
   /** The count has a change this long after the follower has gone past it, if not sooner. */
   Duration LAG = Duration.ofMillis(2500);
 
-  /** Only a rise matters: it may count from any time before the run, and may start again. */
+  /**
+   * Only a rise matters: it may count from any time before the run, and may start again. It answers
+   * "not yet", with words for the user, while it cannot vouch for what it has gone past.
+   */
   CompletableFuture<Long> count();
 
   /** False if the count can also rise though no change of the run's was left out. */

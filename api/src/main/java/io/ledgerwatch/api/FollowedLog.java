@@ -20,6 +20,15 @@ public interface FollowedLog extends AutoCloseable {
    */
   long next(Changes into);
 
+  /**
+   * The rows that the log has stated again outside any commit, as in a snapshot, since this was
+   * last called. Each must hold its {@code after} value at its position, or be given it by a later
+   * commit. They are in the order of their positions, which {@link #next} has reached.
+   */
+  default Changes takeRestated() {
+    return new Changes(0);
+  }
+
   /** Text with which another reader goes on after what has been given so far. */
   String bookmark();
 

@@ -11,6 +11,7 @@ import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
@@ -66,18 +67,12 @@ public final class ReaderCopy implements Store {
         new Drops() {
           @Override
           public CompletableFuture<Long> count() {
-            return trouble().thenApply(Told::lostMarkers);
+            return trouble().thenApply(Told::count);
           }
 
           @Override
           public boolean countsMarkers() {
             return true;
-          }
-
-          @Override
-          public Optional<String> excluded() {
-            return Optional.of(
-                "may carry the rows of a snapshot. They belong to no commit, and are not judged.");
           }
 
           @Override
@@ -129,11 +124,19 @@ public final class ReaderCopy implements Store {
     table.close();
   }
 
-  private record Told(String halt, String unjudged, long lostMarkers) {}
+  private record Told(String halt, String unjudged, long lostMarkers, String waiting) {
+    /** A count vouches for all that the follower has gone past. */
+    long count() {
+      if (lostMarkers == 0 && !waiting.isEmpty()) {
+        throw new StoreException(StoreException.Kind.NOT_YET, waiting);
+      }
+      return lostMarkers;
+    }
+  }
 
   private CompletableFuture<Told> trouble() {
     return TableCalls.call(network, node, ReaderNode.TROUBLE, new Out())
-        .thenApply(in -> new Told(in.text(), in.text(), in.unsigned()));
+        .thenApply(in -> new Told(in.text(), in.text(), in.unsigned(), in.text()));
   }
 
   private static <T> CompletableFuture<T> onlyRead() {

@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +28,10 @@ import org.slf4j.LoggerFactory;
  * follower. Its checkpoint holds a bookmark. Without one it reads the run's part of the log again.
  */
 public final class ReaderNode implements AutoCloseable {
-  /** Answers with why it has stopped for good, what it could not judge, and the lost markers. */
+  /**
+   * Answers with why it has stopped for good, what it could not judge, the lost markers, and what
+   * it cannot judge yet.
+   */
   static final Method TROUBLE = new Method("reader.trouble");
 
   private static final Logger LOG = LoggerFactory.getLogger(ReaderNode.class);
@@ -38,6 +42,7 @@ public final class ReaderNode implements AutoCloseable {
   private final Function<String, FollowedLog> opener;
   private final Path dataDir;
   private final TableHost host;
+  private final RestatedRows restated;
   private final ThreadLoop reading = new ThreadLoop("reader");
 
   /** By their positions. They belong to the table's loop. */
@@ -60,6 +65,7 @@ public final class ReaderNode implements AutoCloseable {
     this.dataDir = dataDir;
     saved = ReaderNotes.load(dataDir);
     unjudged = saved.unjudged();
+    restated = new RestatedRows(saved.restated());
     host = new TableHost(network, dataDir, Long.MAX_VALUE, new Bookmarking());
   }
 
@@ -71,7 +77,11 @@ public final class ReaderNode implements AutoCloseable {
         TROUBLE,
         (caller, body) ->
             CompletableFuture.completedFuture(
-                new Out().text(node.halt).text(node.doubt()).unsigned(node.lostMarkers)));
+                new Out()
+                    .text(node.halt)
+                    .text(node.doubt())
+                    .unsigned(node.lostMarkers)
+                    .text(node.restated.doubt())));
     node.host.start(
         () -> {
           String bookmark = node.bookmarks.firstEntry().getValue();
@@ -123,12 +133,13 @@ public final class ReaderNode implements AutoCloseable {
       failure = "";
       unjudged = unjudged.isEmpty() ? log.unjudged() : unjudged;
       lostMarkers = log.lostMarkers();
-      ReaderNotes notes = new ReaderNotes(log.lastRead(), doubt());
+      ReaderNotes notes = new ReaderNotes(log.lastRead(), doubt(), restated.waiting());
       if (!notes.equals(saved)) {
         notes.save(dataDir);
         saved = notes;
       }
-      host.loop().execute(() -> apply(log, changes, through));
+      Changes stated = log.takeRestated();
+      host.loop().execute(() -> apply(log, changes, stated, through));
     } catch (StoreException e) {
       failure = String.valueOf(e.getMessage());
       reading.schedule(RETRY, () -> read(log, changes));
@@ -139,27 +150,43 @@ public final class ReaderNode implements AutoCloseable {
     }
   }
 
-  private void apply(FollowedLog log, Changes changes, long through) {
+  private void apply(FollowedLog log, Changes changes, Changes stated, long through) {
     if (host.isFull()) {
-      host.loop().schedule(RETRY, () -> apply(log, changes, through));
+      host.loop().schedule(RETRY, () -> apply(log, changes, stated, through));
       return;
     }
     reading.execute(() -> read(log, new Changes(64)));
     Table table = host.table();
+    int judged = 0;
     for (int i = 0; i < changes.size(); i++) {
+      while (judged < stated.size() && stated.versions().get(judged) < changes.versions().get(i)) {
+        judge(table, stated, judged++);
+      }
+      restated.written(changes, i, changes.versions().get(i) <= table.floor());
       if (changes.versions().get(i) > table.applied()) {
         write(table, changes, i);
       }
     }
+    IntStream.range(judged, stated.size()).forEach(i -> judge(table, stated, i));
     host.advance(Math.max(table.applied(), through));
+  }
+
+  private void judge(Table table, Changes stated, int i) {
+    restated.stated(stated, i, held(table, stated.keys().get(i)));
+  }
+
+  private static Values held(Table table, long row) {
+    Longs key = new Longs(1);
+    key.add(row);
+    Values held = new Values(1);
+    table.readLatest(key, held, new Longs(1));
+    return held;
   }
 
   private void write(Table table, Changes changes, int i) {
     long version = changes.versions().get(i);
-    Longs key = new Longs(1);
-    key.add(changes.keys().get(i));
-    Values held = new Values(1);
-    table.readLatest(key, held, new Longs(1));
+    long key = changes.keys().get(i);
+    Values held = held(table, key);
     boolean update = !changes.before().isAbsent(i) && !changes.after().isAbsent(i);
     // Up to the floor, a restored row may be newer than the write.
     if (update
@@ -168,11 +195,11 @@ public final class ReaderNode implements AutoCloseable {
         && brokenChain.isEmpty()) {
       brokenChain =
           "had a record that replaces a value of %s which no record before it had left there."
-              .formatted(Keys.name(key.get(0)));
+              .formatted(Keys.name(key));
     }
     // An update of some other column changes nothing, and the members list none.
     if (!held.same(0, changes.after(), i)) {
-      table.put(version, key.get(0), changes.after(), i);
+      table.put(version, key, changes.after(), i);
     }
   }
 

@@ -4,8 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.kit.AtomicFile;
 import java.io.IOException;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,32 +21,47 @@ import org.slf4j.LoggerFactory;
  *
  * @param lastRead as {@link io.ledgerwatch.api.FollowedLog#lastRead} gives it
  * @param unjudged the first doubt that bars a pass, or nothing
+ * @param restated the values that wait in {@link RestatedRows}
  */
-record ReaderNotes(String lastRead, String unjudged) {
+record ReaderNotes(String lastRead, String unjudged, List<RestatedRows.Stated> restated) {
   private static final Logger LOG = LoggerFactory.getLogger(ReaderNotes.class);
+
   private static final String FILE = "last-read";
+  private static final Pattern STATED = Pattern.compile("([0-9]+)=(\\S*)");
 
   static ReaderNotes load(Path dataDir) {
     try {
-      String[] lines = Files.readString(dataDir.resolve(FILE)).split("\n", 2);
-      if (lines.length == 2) {
-        return new ReaderNotes(lines[0], lines[1]);
+      String[] lines = Files.readString(dataDir.resolve(FILE)).split("\n", 3);
+      if (lines.length == 3) {
+        return new ReaderNotes(
+            lines[0],
+            lines[2],
+            STATED.matcher(lines[1]).results().map(ReaderNotes::stated).toList());
       }
-    } catch (IOException e) {
+    } catch (IOException | IllegalArgumentException e) {
       LOG.debug("No earlier reader has left notes: {}", e.toString());
     }
-    return new ReaderNotes("", "");
+    return new ReaderNotes("", "", List.of());
   }
 
   /** A reader with a full disk goes on, as one with an empty disk does. */
   void save(Path dataDir) {
+    String rows =
+        restated.stream()
+            .map(row -> row.key() + "=" + URLEncoder.encode(row.value(), UTF_8))
+            .collect(Collectors.joining(" "));
     try {
       AtomicFile.replace(
           Files.createDirectories(dataDir).resolve(FILE),
-          (lastRead + "\n" + unjudged).getBytes(UTF_8),
+          String.join("\n", lastRead, rows, unjudged).getBytes(UTF_8),
           false);
     } catch (IOException e) {
       LOG.debug("Cannot save the reader's notes: {}", e.toString());
     }
+  }
+
+  private static RestatedRows.Stated stated(MatchResult row) {
+    return new RestatedRows.Stated(
+        Long.parseLong(row.group(1)), URLDecoder.decode(row.group(2), UTF_8));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.Drops;
 import io.ledgerwatch.api.FollowedLog;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.wire.Network;
@@ -13,11 +14,15 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReaderNodeTest {
   private static final String COPY = "primary";
@@ -62,13 +67,41 @@ class ReaderNodeTest {
     assertThat(again.expected).isEqualTo("through 3");
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 90", "2, 80", "3, 80"})
+  void aSnapshotMayHaveWhatARowHoldsOrIsAboutTo(long position, String value, @TempDir Path dir) {
+    assertThat(countAfter(new ShortLog("90").stating(position, value), dir)).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 77", "3, 90"})
+  void aMadeUpOrOldValueInItKeepsTheReaderFromVouchingEvenAfterARestart(
+      long position, String value, @TempDir Path dir) {
+    for (int life = 0; life < 2; life++) {
+      assertThat(countAfter(new ShortLog("90").stating(position, value), dir))
+          .contains("account/0000000007", value);
+    }
+  }
+
+  private static String countAfter(ShortLog log, Path dir) {
+    return after(
+        log,
+        dir,
+        drops -> drops.count().thenApply(String::valueOf).exceptionally(Throwable::getMessage));
+  }
+
   private static Optional<String> doubtAfter(ShortLog log, Path dir) {
+    return after(log, dir, Drops::blindSpot);
+  }
+
+  private static <T> T after(
+      ShortLog log, Path dir, Function<Drops, CompletableFuture<T>> question) {
     Network network = new DirectNetwork(new ConcurrentHashMap<>());
     ReaderNode node = ReaderNode.start(bookmark -> log, network, dir);
     try (node;
         ReaderCopy copy = new ReaderCopy(network, "reader-1")) {
       await().until(() -> log.idleReads.get() > 2);
-      return copy.drops(COPY).orElseThrow().blindSpot().join();
+      return question.apply(copy.drops(COPY).orElseThrow()).join();
     }
   }
 
@@ -77,7 +110,9 @@ class ReaderNodeTest {
     volatile String expected = "";
     private final String replaced;
     private final Iterator<String> balances = List.of("90", "90", "80").iterator();
+    private final Changes stated = new Changes(1);
     private long position;
+    private boolean hasStated;
 
     /** It says of no write what it replaces, and cannot be read beyond the last. */
     ShortLog() {
@@ -87,6 +122,18 @@ class ReaderNodeTest {
     /** Its last write says that it replaces this value. */
     ShortLog(String replaced) {
       this.replaced = replaced;
+    }
+
+    ShortLog stating(long at, String value) {
+      stated.add(at, 7, null, value.getBytes(UTF_8));
+      return this;
+    }
+
+    @Override
+    public Changes takeRestated() {
+      boolean due = !hasStated && stated.size() > 0 && stated.versions().get(0) == position;
+      hasStated |= due;
+      return due ? stated : new Changes(0);
     }
 
     @Override

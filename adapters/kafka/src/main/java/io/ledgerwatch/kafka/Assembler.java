@@ -64,6 +64,9 @@ final class Assembler {
   /** Takes each commit, with any strays at the position before. */
   interface Output {
     void commit(SourceCommit source, long position, Changes rows);
+
+    /** Takes a row of a snapshot, after the commits whose rows came before it. */
+    default void restated(long key, byte @Nullable [] value) {}
   }
 
   Assembler(
@@ -218,6 +221,9 @@ final class Assembler {
     if (first != null) {
       lanes.forEach(lane -> clear(lane, row -> isSurelyBefore(row, first.source())));
     }
+    if (draft == null) {
+      lanes.forEach(lane -> restate(lane, Long.MAX_VALUE, output));
+    }
     for (NextCommit next = next(); next != null; next = next()) {
       NextCommit commit = next;
       commit.gather(row -> reach(row, commit));
@@ -225,7 +231,12 @@ final class Assembler {
         return;
       }
       give(commit, output);
+      lanes.forEach(lane -> restate(lane, Long.MAX_VALUE, output));
     }
+  }
+
+  private void restate(Lane lane, long before, Output output) {
+    lane.takeRestated(before, row -> output.restated(row.key(), bytes(balances.read(row).after())));
   }
 
   private void give(NextCommit next, Output output) {
@@ -235,6 +246,7 @@ final class Assembler {
       rows.forEach(row -> requireFitOpening(row, commit));
     }
     balances.learn(rows);
+    next.rows().forEach(row -> restate(row.lane(), row.offset(), output));
     givenOffset = commit.offset();
     lostMarkers += next.lacks(SqlTable.MARKER) ? 1 : 0;
     Changes into = new Changes(rows.size());

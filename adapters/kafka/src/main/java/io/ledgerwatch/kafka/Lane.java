@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,10 @@ final class Lane {
   private final String name;
   private final SqlTable table;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
+
+  /** Rows of a snapshot, which wait only for the rows before them. */
+  private final Deque<Restated> restated = new ArrayDeque<>();
+
   private final long start;
 
   /** By offsets of the transaction topic: where the rows of all later commits begin here. */
@@ -50,6 +55,8 @@ final class Lane {
   private long lastGiven = -1;
 
   record Waiting(RowEvent event, OpenCommit commit, Lane lane, long offset, long sentMillis) {}
+
+  private record Restated(RowEvent event, long offset) {}
 
   /**
    * Where a partition is read from.
@@ -175,8 +182,25 @@ final class Lane {
     }
   }
 
+  void restate(RowEvent event, long offset) {
+    restated.add(new Restated(event, offset));
+  }
+
+  /**
+   * Takes out the rows of snapshots that came before an offset, and before every row that waits.
+   */
+  void takeRestated(long before, Consumer<RowEvent> each) {
+    while (!restated.isEmpty() && restated.getFirst().offset < Math.min(before, firstWaiting())) {
+      each.accept(restated.remove().event);
+    }
+  }
+
+  private long firstWaiting() {
+    return waiting.isEmpty() ? next : waiting.getFirst().offset;
+  }
+
   int size() {
-    return waiting.size();
+    return waiting.size() + restated.size();
   }
 
   /** Says that the heartbeat, which alone keeps markers busy, now comes in another partition. */
@@ -213,6 +237,11 @@ final class Lane {
     return Math.max(lastGiven, start - 1);
   }
 
+  /** Whether it is read from the first record that it ever had, and none has been given. */
+  boolean hasGivenNothingEver() {
+    return givenThrough() < 0;
+  }
+
   boolean mayBeTrimmed() {
     return trimmed && !waiting.isEmpty();
   }
@@ -227,7 +256,7 @@ final class Lane {
   /** {@code oldest} is the transaction topic's offset of the oldest commit that is remembered. */
   Place place(long oldest) {
     trail.headMap(trail.floorKey(oldest)).clear();
-    long offset = waiting.isEmpty() ? next : waiting.getFirst().offset;
+    long offset = Math.min(firstWaiting(), restated.isEmpty() ? next : restated.getFirst().offset);
     return new Place(offset, Math.min(offset, trail.firstEntry().getValue()), inRun, busy, trimmed);
   }
 

@@ -54,6 +54,7 @@ final class MissingRows {
         : isOverWithoutEnd(draft))) {
       return false;
     }
+    doubtful.forEach(table -> requireSameTopic(table, draft, partitions));
     lanes.stream()
         .filter(lane -> doubtful.contains(lane.table()))
         .forEach(lane -> requireKept(lane, commit, partitions));
@@ -123,6 +124,20 @@ final class MissingRows {
 
   private static boolean mayHold(Lane lane, NextCommit draft) {
     return lane.isBusy() || (lane.table() == SqlTable.RECEIPT && !draft.has(SqlTable.RECEIPT));
+  }
+
+  /** A reader with an empty disk knows a new topic only by how it lacks all of the run's start. */
+  private void requireSameTopic(SqlTable table, NextCommit draft, Partitions partitions) {
+    if (draft.lacks(table)
+        && !draft.has(table)
+        && partitions.mayHaveBeenRead(draft.commit())
+        && lanes.stream()
+            .filter(lane -> lane.table() == table)
+            .allMatch(Lane::hasGivenNothingEver)) {
+      throw new IllegalArgumentException(
+          "the topic of %s lacks the run's first rows, from the commit %s on, which may have been read; it may have been made anew"
+              .formatted(table.label(), draft.commit().source().id()));
+    }
   }
 
   /** What a broker has removed by its own settings is no loss of the pipeline's. */

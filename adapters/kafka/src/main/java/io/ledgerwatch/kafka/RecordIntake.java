@@ -50,17 +50,15 @@ final class RecordIntake {
     if (row.after() == null) {
       lane.deletes(record.key());
     }
-    if (row.isOfSnapshot()) {
-      if (lane.isInRun()) {
-        unjudged.accept(Unjudged.SNAPSHOT, name(record) + " is of a snapshot");
-      }
-      return;
-    }
     if (lane.table() != SqlTable.ACCOUNT && from.bodies() != BodySpelling.TEXT) {
       row = row.read(from.bodies()::read);
     }
-    commits.take(
-        named == null ? row : row.withKey(named), lane, record.offset(), record.timestamp());
+    RowEvent keyed = named == null ? row : row.withKey(named);
+    if (!row.isOfSnapshot()) {
+      commits.take(keyed, lane, record.offset(), record.timestamp());
+    } else if (isNew && (lane.isInRun() || isAfterTheMark(record))) {
+      lane.restate(keyed, record.offset());
+    }
     if (isNew
         && lane.isInRun()
         && lane.hasKeys(named != null)

@@ -54,6 +54,7 @@ final class TopicReader implements FollowedLog {
   private final Set<Unjudged> unjudged = EnumSet.noneOf(Unjudged.class);
   private @Nullable Assembler assembler;
   private @Nullable RecordIntake intake;
+  private Changes restated = new Changes(0);
   private boolean knowsWhatWasRead;
   private long position;
   private long lookAt;
@@ -97,6 +98,13 @@ final class TopicReader implements FollowedLog {
     } catch (KafkaException e) {
       throw unavailable(e);
     }
+  }
+
+  @Override
+  public Changes takeRestated() {
+    Changes taken = restated;
+    restated = new Changes(0);
+    return taken;
   }
 
   @Override
@@ -187,7 +195,7 @@ final class TopicReader implements FollowedLog {
     if (assigned.isEmpty() || nanos.getAsLong() - lookAt >= 0) {
       assign(commits);
       lookAt = nanos.getAsLong() + LOOK_NANOS;
-      commits.giveAll((commit, at, rows) -> order.add(commit, at, rows, into), checks);
+      commits.giveAll(output(into), checks);
     }
     Consumer<byte[], byte[]> consumer = brokers.consumer();
     Map<Boolean, List<TopicPartition>> full =
@@ -213,11 +221,25 @@ final class TopicReader implements FollowedLog {
       lastRecords.read(batch.get(batch.size() - 1));
     }
     long before = commits.position();
-    commits.giveWhole((commit, at, rows) -> order.add(commit, at, rows, into));
+    commits.giveWhole(output(into));
     position = Math.max(position, order.position());
     if (commits.position() > before) {
       lookAt = nanos.getAsLong() + LOOK_NANOS;
     }
+  }
+
+  private Assembler.Output output(Changes into) {
+    return new Assembler.Output() {
+      @Override
+      public void commit(SourceCommit source, long at, Changes rows) {
+        order.add(source, at, rows, into);
+      }
+
+      @Override
+      public void restated(long key, byte @Nullable [] value) {
+        restated.add(order.position(), key, null, value);
+      }
+    };
   }
 
   private boolean isFull(TopicPartition partition, Assembler commits) {

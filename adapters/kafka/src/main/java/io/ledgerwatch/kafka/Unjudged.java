@@ -7,8 +7,7 @@ import java.util.Set;
 enum Unjudged {
   /** A commit with no END record. It is rebuilt from its rows, which are judged. */
   BOUNDARY(""),
-  /** Rows of a Debezium snapshot, which every run on a topic leaves out. */
-  SNAPSHOT(""),
+
   /** Such a record may have been meant as a change. */
   UNREADABLE("records that are none of Debezium's changes, and could not be judged"),
   TOMBSTONE("tombstones that follow no deletion, with keys that could not be read"),

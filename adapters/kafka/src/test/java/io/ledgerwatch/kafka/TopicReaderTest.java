@@ -12,7 +12,6 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.kafka.FakeConnector.Sent;
 import io.ledgerwatch.sql.SqlTable;
-import io.ledgerwatch.testing.KnownIssue;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -159,6 +158,41 @@ class TopicReaderTest {
     topics.send("marker-1", "{'id':1}", SNAPSHOT_OF_MARK);
     send(TRANSFER, COMMITS);
     expectSound();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRowOfASnapshotIsStatedBetweenTheWritesAroundItInItsPartition(boolean restarts) {
+    send(0, TRANSFER);
+    read();
+    hold(FakeConnector.TRANSACTIONS);
+    send(TRANSFER, TRANSFER + 1);
+    FakeConnector.Write leg = connector.commits.get(TRANSFER).get(0);
+    topics.send(
+        connector.records(TRANSFER).get(1).partition(),
+        "{'id':%d}".formatted(leg.key()),
+        "{'after':{'id':%d,'balance':'77'},'op':'r'}".formatted(leg.key()));
+    send(TRANSFER + 1, COMMITS);
+    read();
+    assertThat(reader.takeRestated().size()).as("while the write before it waits").isZero();
+    if (restarts) {
+      restart();
+    }
+    topics.held.clear();
+    expectSound();
+
+    Changes stated = reader.takeRestated();
+    assertThat(stated.keys().toArray()).containsExactly(leg.key());
+    assertThat(stated.after().get(0)).asString().isEqualTo("77");
+    int lastWrite =
+        IntStream.range(0, given.size())
+            .filter(
+                i ->
+                    given.keys().get(i) == leg.key()
+                        && given.versions().get(i) <= stated.versions().get(0))
+            .max()
+            .orElseThrow();
+    assertThat(given.after().get(lastWrite)).asString().isEqualTo(leg.after());
   }
 
   @Test
@@ -317,9 +351,6 @@ class TopicReaderTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a reader with an empty disk cannot tell that a table's topic was made anew",
-      failsWith = "Expecting code to raise a throwable")
   void aReaderWithAnEmptyDiskTellsThatATopicWasMadeAnew() {
     send(0, TRANSFER);
     read();

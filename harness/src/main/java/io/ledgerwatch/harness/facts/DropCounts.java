@@ -2,13 +2,26 @@ package io.ledgerwatch.harness.facts;
 
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 
 /** For each follower that counts its {@link io.ledgerwatch.api.Drops}, what that count has been. */
-public record DropCounts(Map<String, Seen> copies) implements Part<DropCounts> {
+public record DropCounts(Map<String, Seen> copies, Map<String, Refusal> refusals)
+    implements Part<DropCounts> {
   public static final DropCounts NONE = new DropCounts(Map.of());
+
+  public DropCounts(Map<String, Seen> copies) {
+    this(copies, Map.of());
+  }
+
+  /** Why a follower gave no count yet, when it had gone past a position of the members. */
+  public record Refusal(long position, String why) {
+    private static final Comparator<Refusal> LATER =
+        Comparator.comparingLong(Refusal::position).thenComparing(Refusal::why);
+  }
 
   /**
    * One follower's count.
@@ -32,18 +45,24 @@ public record DropCounts(Map<String, Seen> copies) implements Part<DropCounts> {
   public DropCounts merge(DropCounts other) {
     Map<String, Seen> both = new TreeMap<>(copies);
     other.copies.forEach((copy, seen) -> both.merge(copy, seen, Seen::merge));
-    return new DropCounts(both);
+    Map<String, Refusal> latest = new TreeMap<>(refusals);
+    other.refusals.forEach(
+        (copy, its) -> latest.merge(copy, its, BinaryOperator.maxBy(Refusal.LATER)));
+    return new DropCounts(both, latest);
   }
 
   /** See {@link Duty#DROPS}. */
   List<Reason> undone(String copy, Facts facts) {
     Progress progress = facts.progress();
     long verified = progress == null ? 0 : progress.join().transfers();
-    return copies.getOrDefault(copy, Seen.NOT_YET).transfers >= verified
+    Seen seen = copies.getOrDefault(copy, Seen.NOT_YET);
+    Refusal refusal = refusals.get(copy);
+    String words =
+        refusal != null && refusal.position > seen.position
+            ? " cannot be vouched for: " + refusal.why + "."
+            : " has not said whether it left out any of the last changes.";
+    return seen.transfers >= verified
         ? List.of()
-        : List.of(
-            new Reason(
-                ReasonCode.CLOSING_INCOMPLETE,
-                copy + " has not said whether it left out any of the last changes."));
+        : List.of(new Reason(ReasonCode.CLOSING_INCOMPLETE, copy + words));
   }
 }

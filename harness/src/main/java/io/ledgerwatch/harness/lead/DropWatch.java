@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.lead;
 
 import io.ledgerwatch.api.Drops;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Reason;
@@ -93,6 +94,12 @@ record DropWatch(
                 counted == null
                     ? new Seen(count, Seen.NOT_YET.transfers(), 0)
                     : new Seen(count, counted.join().transfers(), counted.position()));
+          } else if (counted != null
+              && StoreException.of(failure).kind() == StoreException.Kind.NOT_YET) {
+            DropCounts.Refusal refusal =
+                new DropCounts.Refusal(
+                    counted.position(), String.valueOf(StoreException.of(failure).getMessage()));
+            keeper.learn(Facts.of(new DropCounts(Map.of(), Map.of(copy, refusal))));
           }
         });
   }

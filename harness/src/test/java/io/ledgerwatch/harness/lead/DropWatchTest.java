@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.lead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Drops;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
@@ -25,6 +26,7 @@ class DropWatchTest {
   private long count = 7;
   private boolean answers = true;
   private boolean shared;
+  private String cannotVouch = "";
   private Optional<String> doubt = Optional.empty();
   private Optional<String> blindSpot = Optional.empty();
 
@@ -72,6 +74,18 @@ class DropWatchTest {
     watch();
     assertThat(close.finish(5)).isEmpty();
     answers = true;
+    assertThat(close.finish(5)).contains(Close.PASS);
+  }
+
+  @Test
+  void soDoesOneThatCannotVouchYetAndItsWordsAreTheReason() {
+    cannotVouch = "a row is in doubt";
+    watch();
+    assertThat(close.finish(5)).isEmpty();
+    assertThat(close.prover.owed())
+        .extracting(Reason::text)
+        .containsExactly("b cannot be vouched for: a row is in doubt.");
+    cannotVouch = "";
     assertThat(close.finish(5)).contains(Close.PASS);
   }
 
@@ -139,6 +153,10 @@ class DropWatchTest {
         new Drops() {
           @Override
           public CompletableFuture<Long> count() {
+            if (!cannotVouch.isEmpty()) {
+              return CompletableFuture.failedFuture(
+                  new StoreException(StoreException.Kind.NOT_YET, cannotVouch));
+            }
             return answers ? CompletableFuture.completedFuture(count) : new CompletableFuture<>();
           }
 
