@@ -76,9 +76,7 @@ public final class BlindSpots {
         kind -> !kind.atomic(),
         "a receipt of a stream that this run never had was taken for an earlier run's if it was"
             + " exactly as this run's seed draws it. One that was made up so can have been missed.");
-    note.accept(
-        kind -> !KeptReceipts.areUsedOn(store) && borrows(kind) && !followed.test(kind),
-        "a fence replaces the receipt of each commit whose reply has not come, as the store has shards. If it skipped one of those, and both accounts were written again before a snapshot, that can have been missed.");
+
     return notes;
   }
 }

@@ -25,6 +25,7 @@ import java.util.stream.LongStream;
  * commit. A fence in that slot would reach the copy and cover the trace. So a marker is written
  * instead. If the store acknowledges it, and one snapshot of a member then has both the marker and
  * a receipt that was seen before it, the store cannot lose that commit without losing the marker.
+ * Shards fail over apart, so there each must also say that no failover can take that snapshot back.
  * Thread-safe.
  */
 public final class KeptReceipts {
@@ -43,9 +44,8 @@ public final class KeptReceipts {
     this.after = after;
   }
 
-  /** Shards with logs of their own fail over apart, so there a marker vouches for no other row. */
   public static boolean areUsedOn(Store store) {
-    return !Copies.borrowers(store).isEmpty() && store.shards().isEmpty();
+    return !Copies.borrowers(store).isEmpty();
   }
 
   /**
@@ -95,11 +95,25 @@ public final class KeptReceipts {
       return CompletableFuture.completedFuture(null);
     }
     return member
-        .look((snapshot, heartbeat) -> question.rows().from(snapshot))
+        .look(
+            (snapshot, heartbeat) ->
+                requireDurable(member.name(), CurrentSnapshots.position(snapshot))
+                    .thenCompose(durable -> question.rows().from(snapshot)))
         .thenAccept(rows -> question.answerIn(rows).ifPresent(answer::complete))
         .handle((looked, failure) -> FIRST_WAIT.multipliedBy(1L << looks))
         .thenCompose(after)
         .thenCompose(due -> look(member, question, answer, looks + 1));
+  }
+
+  /** A shard's log answers only at positions that no failover may take back. */
+  private CompletableFuture<Void> requireDurable(String member, long position) {
+    return CompletableFuture.allOf(
+        store.shards().stream()
+            .flatMap(
+                logs ->
+                    IntStream.range(0, logs.names().size())
+                        .mapToObj(shard -> logs.lastEntry(member, shard, position)))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private record Question(SortedMap<Long, Receipt> seen, long marker, long value) {

@@ -2,11 +2,16 @@ package io.ledgerwatch.harness.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.mockito.ArgumentMatchers.any;
+import static org.mockito.ArgumentMatchers.anyLong;
+import static org.mockito.ArgumentMatchers.eq;
 import static org.mockito.Mockito.mock;
+import static org.mockito.Mockito.when;
 
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.ShardLogs;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
@@ -19,7 +24,6 @@ import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.SimStore;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
-import io.ledgerwatch.testing.KnownIssue;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -127,10 +131,12 @@ class FencerTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a marker vouches for no row of another shard, so the receipt is fenced",
-      failsWith = "the receipt that a borrower may lack.*0 1 0 0")
-  void aReceiptStaysBesideABorrowerOfAShardedStore() {
+  void aReceiptStaysBesideABorrowerOfAShardedStoreAndCountsOnceNoShardCanLoseIt() {
+    ShardLogs logs = mock(ShardLogs.class);
+    CompletableFuture<Long> durable = new CompletableFuture<>();
+    when(logs.names()).thenReturn(List.of("one", "two"));
+    when(logs.lastEntry(any(), eq(0), anyLong())).thenReturn(CompletableFuture.completedFuture(1L));
+    when(logs.lastEntry(any(), eq(1), anyLong())).thenReturn(durable);
     Store sharded =
         new ForwardingStore(store.connect(node)) {
           @Override
@@ -147,7 +153,19 @@ class FencerTest {
 
           @Override
           public Optional<ShardLogs> shards() {
-            return Optional.of(mock(ShardLogs.class));
+            return Optional.of(logs);
+          }
+
+          @Override
+          public CompletableFuture<Long> newest(String copy) {
+            return CompletableFuture.completedFuture(9L);
+          }
+
+          @Override
+          public CompletableFuture<Rows> read(String copy, long version, long[] keys) {
+            Rows rows = new Rows(version, keys.length);
+            LongStream.of(keys).forEach(key -> rows.add(key, FencerTest.this.store.get(key)));
+            return CompletableFuture.completedFuture(rows);
           }
         };
     write(0, "0 1 2 3");
@@ -155,7 +173,11 @@ class FencerTest {
     CompletableFuture<List<Transfer>> settled =
         new Fencer(SPEC, sharded, node)
             .settle(List.of(new Transfer(STREAM, 0, 1, 2, 3, Outcome.UNKNOWN, 0, false)));
+    assertThat(world.runUntil(settled::isDone, Duration.ofMinutes(1))).isFalse();
+    durable.complete(1L);
     world.runUntil(settled::isDone, Duration.ofMinutes(1));
+
+    assertThat(settled.join()).extracting(Transfer::outcome).containsExactly(Outcome.COMMITTED);
 
     assertThat(store.get(slot(0)))
         .asString()
