@@ -30,10 +30,16 @@ public interface Notebook {
   /** Whether the audit had accounted for a transfer by a position of a copy, or before it. */
   boolean isVerified(TransferId transfer, String copy, long position);
 
+  /** A copy's own position through which every check has passed; 0 before the first. */
+  long verifiedPosition(String copy);
+
   void note(String follower, Mark mark);
 
   /** The follower has a receipt that is made up, unless a run with another seed wrote it. */
   void stranger(String follower, long slot, String receipt);
+
+  /** The follower has shown a balance that no history which is still kept can vouch for. */
+  void untraced(String follower, long account, long balance);
 
   /** The follower no longer has writes that were still to be checked. */
   void writesLost(String follower, boolean wasReplaced);

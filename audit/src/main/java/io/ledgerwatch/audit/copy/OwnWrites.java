@@ -72,7 +72,7 @@ final class OwnWrites {
     Changes kept = new Changes(16);
     Consumer<Changes> keep =
         page ->
-            IntStream.of(past.unknown(page.keys(), page.after())).forEach(i -> kept.add(page, i));
+            IntStream.of(past.unsure(page.keys(), page.after())).forEach(i -> kept.add(page, i));
     return from >= through
         ? completedFuture(kept)
         : own.changes(ROWS.range(), from, through, keep).thenApply(done -> kept);

@@ -12,14 +12,16 @@ import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.BitSet;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * A summary of every balance that each account has had. It may say yes of a balance that an account
- * never had, and never says no of one that it had. Not thread-safe.
+ * A summary of every balance that each account has had. It knows some for sure, rules out others,
+ * and may be unable to tell of the rest. Not thread-safe.
  *
  * <p>A cell has an account's lowest and highest distance from its opening balance, and one bit for
  * each distance modulo 64. That alone decides only for an account whose past was not all read here,
@@ -31,6 +33,9 @@ final class PastBalances {
 
   /** So many pairs of bounds travel with the facts, at every heartbeat. Divides the above. */
   private static final int MAX_HANDED_ON = 1 << 15;
+
+  /** With them go the balances themselves, if each account has a pair and they fit in these. */
+  private static final int MAX_WORDS_HANDED_ON = 1 << 16;
 
   private static final String UNBOUNDED = "any";
 
@@ -48,10 +53,16 @@ final class PastBalances {
   private final long[] highs;
   private final long[] bits;
   private final int handedOn;
+  private final long mostWords;
   private boolean unbounded;
 
   PastBalances(Bank bank) {
+    this(bank, MAX_WORDS);
+  }
+
+  PastBalances(Bank bank, long mostWords) {
     this.bank = bank;
+    this.mostWords = mostWords;
     lows = new long[(int) Math.min(bank.accounts(), MAX_CELLS)];
     highs = new long[lows.length];
     bits = new long[lows.length];
@@ -65,19 +76,22 @@ final class PastBalances {
     lows[cell] = Math.min(lows[cell], distance);
     highs[cell] = Math.max(highs[cell], distance);
     bits[cell] |= 1L << distance;
-    if (!inexact.get(cell)) {
-      long key = wordKey(account, distance);
-      long word = words.get(key);
-      if (word != 0 || words.size() < MAX_WORDS) {
-        words.put(key, word | 1L << distance);
-      } else {
-        inexact.set(cell);
-      }
+    keep(account, distance, 1L << distance);
+  }
+
+  /** Takes the bits of some of the 64 distances around one. */
+  private void keep(long account, long distance, long some) {
+    long key = wordKey(account, distance);
+    long word = words.get(key);
+    if (word != 0 || words.size() < mostWords) {
+      words.put(key, word | some);
+    } else {
+      inexact.set((int) (account % lows.length));
     }
   }
 
   private static long wordKey(long account, long distance) {
-    return Hash.mix(Hash.mix(0, account), Math.floorDiv(distance, Long.SIZE));
+    return Hash.mix(Hash.mix(0, account), word(distance));
   }
 
   /** Allows for a transfer that nobody has read, which may or may not have committed. */
@@ -98,6 +112,11 @@ final class PastBalances {
     unbounded = true;
   }
 
+  boolean surelyHad(long account, long balance) {
+    long distance = balance - bank.openingBalance(account);
+    return distance == 0 || (words.get(wordKey(account, distance)) >> distance & 1) == 1;
+  }
+
   boolean mayHaveHad(long account, long balance) {
     int cell = (int) (account % lows.length);
     long distance = balance - bank.openingBalance(account);
@@ -108,7 +127,10 @@ final class PastBalances {
     return distance >= lows[cell] && distance <= highs[cell] && (word >> distance & 1) == 1;
   }
 
-  /** Each account's lowest and highest as text, or nothing if no balance has moved. */
+  /**
+   * Each account's lowest and highest as text, and those between if they fit, or nothing if no
+   * balance has moved.
+   */
   String bounds() {
     if (unbounded) {
       return UNBOUNDED;
@@ -122,13 +144,32 @@ final class PastBalances {
     if (Arrays.stream(pairs).allMatch(distance -> distance == 0)) {
       return "";
     }
-    ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * pairs.length);
-    bytes.asLongBuffer().put(pairs);
+    long[] exact = exactWords();
+    ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * (pairs.length + exact.length));
+    bytes.asLongBuffer().put(pairs).put(exact);
     Deflater quick = new Deflater(Deflater.BEST_SPEED);
     byte[] packed =
         readAll(new DeflaterInputStream(new ByteArrayInputStream(bytes.array()), quick));
     quick.end();
     return Base64.getEncoder().encodeToString(packed);
+  }
+
+  /** For each account, 1 if it is inexact, and then its words from its lowest to its highest. */
+  private long[] exactWords() {
+    boolean fits =
+        bank.accounts() == handedOn
+            && IntStream.range(0, handedOn)
+                    .mapToDouble(cell -> word(highs[cell]) - word(lows[cell]) + 1.0)
+                    .sum()
+                <= MAX_WORDS_HANDED_ON;
+    LongStream.Builder all = LongStream.builder();
+    for (int account = 0; fits && account < handedOn; account++) {
+      all.add(inexact.get(account) ? 1 : 0);
+      for (long word = word(lows[account]); word <= word(highs[account]); word++) {
+        all.add(words.get(wordKey(account, word * Long.SIZE)));
+      }
+    }
+    return all.build().toArray();
   }
 
   /** Takes another reader's {@link #bounds}, of a stretch that this one has not read. */
@@ -139,10 +180,13 @@ final class PastBalances {
     }
     InputStream packed = new ByteArrayInputStream(Base64.getDecoder().decode(bounds));
     LongBuffer pairs = ByteBuffer.wrap(readAll(new InflaterInputStream(packed))).asLongBuffer();
+    LongBuffer exact = pairs.duplicate().position(2 * handedOn);
     for (int cell = 0; cell < lows.length; cell++) {
       long below = pairs.get(2 * (cell % handedOn));
       long above = pairs.get(2 * (cell % handedOn) + 1);
-      if (below != 0 || above != 0) {
+      if (exact.hasRemaining()) {
+        takeExactWords(cell, -below, above, exact);
+      } else if (below != 0 || above != 0) {
         inexact.set(cell);
       }
       lows[cell] = Math.min(lows[cell], -below);
@@ -152,6 +196,22 @@ final class PastBalances {
               ? -1
               : Long.rotateRight((2L << (below + above)) - 1, (int) below);
     }
+  }
+
+  private void takeExactWords(int account, long lowest, long highest, LongBuffer exact) {
+    if (exact.get() == 1) {
+      inexact.set(account);
+    }
+    for (long word = word(lowest); word <= word(highest); word++) {
+      long some = exact.get();
+      if (some != 0) {
+        keep(account, word * Long.SIZE, some);
+      }
+    }
+  }
+
+  private static long word(long distance) {
+    return Math.floorDiv(distance, Long.SIZE);
   }
 
   private static byte[] readAll(InputStream stream) {

@@ -36,7 +36,11 @@ final class RecentBalances {
   }
 
   boolean mayHaveHad(long account, long balance) {
+    return heartbeatsOwed > 0 || surelyHad(account, balance);
+  }
+
+  boolean surelyHad(long account, long balance) {
     long hash = Hash.mix(Hash.mix(0, account), balance);
-    return heartbeatsOwed > 0 || newer.contains(hash) || older.contains(hash);
+    return newer.contains(hash) || older.contains(hash);
   }
 }

@@ -73,6 +73,10 @@ final class StorePast {
   private long marker;
 
   private long markerAtHeartbeat;
+
+  /** A search can be long, and none is worth making after one that found nothing. */
+  private boolean hasBarredAPass;
+
   private long lastHeartbeat;
   private long heartbeatBefore;
 
@@ -107,16 +111,44 @@ final class StorePast {
    * @param after a position from which the lender's history is kept
    */
   CompletableFuture<int[]> invented(Longs keys, Values values, long after) {
-    Supplier<int[]> unknown = () -> unknown(keys, values);
-    if (unknown.get().length == 0) {
+    Supplier<int[]> unsure = () -> unsure(keys, values);
+    if (unsure.get().length == 0) {
       return completedFuture(new int[0]);
     }
     return catchUp(after)
         .thenCompose(
             read ->
-                exact && unknown.get().length > 0 ? catchUpWithNow(after) : completedFuture(null))
+                exact && unsure.get().length > 0 ? catchUpWithNow(after) : completedFuture(null))
         .thenCompose(read -> noteEarlier(keys, values))
-        .thenApply(noted -> unknown.get());
+        .thenCompose(noted -> searchFor(undecided(keys, values), after))
+        .thenApply(searched -> unknown(keys, values));
+  }
+
+  /** A balance that is neither found nor ruled out accuses nobody, and bars a pass. */
+  private CompletableFuture<Void> searchFor(List<BalanceSearch.Balance> undecided, long after) {
+    return new BalanceSearch(store, undecided, this::takeAll)
+        .run(lender, after, notebook::verifiedPosition)
+        .thenAccept(missing -> missing.ifPresent(this::untraced));
+  }
+
+  private synchronized void untraced(BalanceSearch.Balance one) {
+    hasBarredAPass = true;
+    notebook.untraced(follower, one.account(), one.amount());
+  }
+
+  private synchronized List<BalanceSearch.Balance> undecided(Longs keys, Values values) {
+    return IntStream.range(0, keys.size())
+        .filter(i -> isUndecided(keys.get(i), values, i))
+        .mapToObj(i -> new BalanceSearch.Balance(keys.get(i), Decimal.read(values, i)))
+        .toList();
+  }
+
+  private boolean isUndecided(long key, Values values, int i) {
+    long balance = exact && !hasBarredAPass && key < bank.accounts() ? Decimal.read(values, i) : -1;
+    return balance >= 0
+        && !balances().surelyHad(key, balance)
+        && !recent.surelyHad(key, balance)
+        && balances().mayHaveHad(key, balance);
   }
 
   /**
@@ -282,7 +314,10 @@ final class StorePast {
         .thenCompose(
             slots ->
                 lender
-                    .rows(position, WantedRows.all(bank.keys()), this::takeRows)
+                    .rows(
+                        position,
+                        WantedRows.all(bank.keys()),
+                        page -> takeAll(page.keys(), page.values()))
                     .thenRun(() -> skipTo(position, slots)));
   }
 
@@ -350,8 +385,8 @@ final class StorePast {
     }
   }
 
-  private synchronized void takeRows(Rows page) {
-    IntStream.range(0, page.size()).forEach(i -> take(page.keys().get(i), page.values(), i));
+  private synchronized void takeAll(Longs keys, Values values) {
+    IntStream.range(0, keys.size()).forEach(i -> take(keys.get(i), values, i));
   }
 
   private void take(long key, Values values, int i) {
@@ -381,8 +416,15 @@ final class StorePast {
     return true;
   }
 
+  /** The indexes of the rows that only {@link #invented} can judge. */
+  synchronized int[] unsure(Longs keys, Values values) {
+    return IntStream.range(0, keys.size())
+        .filter(i -> isUnknown(keys.get(i), values, i) || isUndecided(keys.get(i), values, i))
+        .toArray();
+  }
+
   /** The indexes of the rows whose values are not in the history that has been read so far. */
-  synchronized int[] unknown(Longs keys, Values values) {
+  private synchronized int[] unknown(Longs keys, Values values) {
     return IntStream.range(0, keys.size()).filter(i -> isUnknown(keys.get(i), values, i)).toArray();
   }
 

@@ -32,4 +32,14 @@ record Unmarked(Notebook run) implements Notebook {
   public void writesLost(String follower, boolean wasReplaced) {
     run.writesLost(follower, wasReplaced);
   }
+
+  @Override
+  public long verifiedPosition(String copy) {
+    return run.verifiedPosition(copy);
+  }
+
+  @Override
+  public void untraced(String follower, long account, long balance) {
+    run.untraced(follower, account, balance);
+  }
 }

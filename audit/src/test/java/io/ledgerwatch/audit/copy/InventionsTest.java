@@ -285,6 +285,7 @@ class InventionsTest {
     long position = changeAuditor();
     replayFromTheStart();
     assertThat(listedAfter(position)).isEmpty();
+    assertThat(model.untraced).isEmpty();
 
     model.clock.pass(5000);
     position = model.source.lastHeartbeat();
@@ -294,7 +295,6 @@ class InventionsTest {
     assertThat(listedAfter(position)).isEmpty();
     assertThat(model.losses).isEmpty();
 
-    position = model.source.lastHeartbeat();
     model.write(HOT, "299999");
     assertThat(listedAfter(position)).isEqualTo("299999");
   }
@@ -438,5 +438,39 @@ class InventionsTest {
     replayFromTheStart();
     assertThat(listedOfQuiet(position, 1200)).isEqualTo("1200");
     assertThat(listedAfter(position, key -> key != QUIET)).isEmpty();
+  }
+
+  @Test
+  void aBalanceThatOnlyAGapCouldExplainBarsAPassAndAccusesNobody() {
+    start(14, MIRROR);
+    model.clock.pass(3000);
+    model.source.loaded = false;
+    model.clock.pass(1500);
+    // The last auditor had checked all the follower's writes, and had handed on no balance since.
+    model.mark =
+        new Notebook.Mark(
+            model.mark.through(),
+            model.mark.bounds(),
+            model.mark.own().through(model.ownPosition()));
+    long position = model.source.lastHeartbeat();
+    model.lentFrom = position;
+    store = model.uniform();
+    String right = model.rows.get(HOT);
+    model.write(HOT, right);
+    assertThat(listedAfter(position)).isEmpty();
+    assertThat(model.untraced).isEmpty();
+
+    long madeUp =
+        1
+            + model.source.commits.stream()
+                .flatMap(commit -> Stream.ofNullable(commit.after().get(HOT)))
+                .mapToLong(Long::parseLong)
+                .max()
+                .orElseThrow();
+    model.write(HOT, Long.toString(madeUp));
+    model.write(HOT, right);
+
+    assertThat(listedAfter(model.source.lastHeartbeat())).isEmpty();
+    assertThat(model.untraced).containsOnly(madeUp);
   }
 }

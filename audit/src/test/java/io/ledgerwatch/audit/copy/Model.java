@@ -77,6 +77,7 @@ final class Model extends ForwardingStore implements Notebook {
   String token = "first";
   final List<String> losses = new ArrayList<>();
   final List<String> strangers = new ArrayList<>();
+  final List<Long> untraced = new ArrayList<>();
 
   /** Where the histories of the primary and of the copy start, and where the primary's ends. */
   long lentFrom;
@@ -130,6 +131,16 @@ final class Model extends ForwardingStore implements Notebook {
   @Override
   public void stranger(String follower, long slot, String receipt) {
     strangers.add(receipt);
+  }
+
+  @Override
+  public long verifiedPosition(String copy) {
+    return 0;
+  }
+
+  @Override
+  public void untraced(String follower, long account, long balance) {
+    untraced.add(balance);
   }
 
   @Override

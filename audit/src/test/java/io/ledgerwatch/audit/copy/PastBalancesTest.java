@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Receipt;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -84,14 +83,26 @@ class PastBalancesTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "an auditor hands on only each account's lowest and highest balance",
-      failsWith = "a made-up balance passes after a handover")
   void soItIsByTheNextAuditor() {
     PastBalances next = new PastBalances(new Bank(1, 2, 2000, 0, 1000));
     next.mayHaveBeen(afterTwoTransfers().bounds());
 
     assertThat(next.mayHaveHad(0, 564)).as("a made-up balance passes after a handover").isFalse();
+    assertThat(LongStream.range(0, 2000).filter(balance -> next.surelyHad(0, balance)))
+        .containsExactly(500L, 1000L, 1500L);
+  }
+
+  @Test
+  void whatWasNotHandedOnOrDidNotFitIsNotSure() {
+    Bank large = new Bank(1, 40_000, 40_000_000, 0, 1000);
+    PastBalances full = new PastBalances(large, 1);
+    full.had(0, 500);
+    full.had(0, 1500);
+    PastBalances next = new PastBalances(large);
+    next.mayHaveBeen(full.bounds());
+
+    assertThat(List.of(full, next))
+        .allMatch(past -> past.mayHaveHad(0, 564) && !past.surelyHad(0, 564));
   }
 
   private static PastBalances afterTwoTransfers() {

@@ -58,6 +58,20 @@ final class FactNotebook implements Notebook {
   }
 
   @Override
+  public long verifiedPosition(String copy) {
+    Progress progress = known.progress();
+    return progress == null ? 0 : progress.positions().getOrDefault(copy, 0L);
+  }
+
+  @Override
+  public void untraced(String follower, long account, long balance) {
+    String text =
+        "%s gave account %d a balance of %d, which is in no history that the members still have. It made that up, unless its pipeline delivered a much older row again."
+            .formatted(follower, account, balance);
+    object(ReasonCode.UNSETTLED_READ, text);
+  }
+
+  @Override
   public void note(String follower, Mark mark) {
     FollowerMarks one = new FollowerMarks(new TreeMap<>(Map.of(follower, mark)));
     loop.execute(() -> keeper.learn(Facts.of(one)));
