@@ -24,6 +24,5 @@ Much that looks wrong is legal after a restart, and readers used to wait 200 ms 
 
 ## What is left
 
-- A copy that cannot report restarts has no tokens. What depends on them is still judged only in its reader's memory, within about half a second.
-- A change that reaches no leader until one has started beyond its window counts as not judged. So does an undone leg that never healed, once its history is gone. Barring those would make sound runs inconclusive.
-- A list of changes with half a transfer is asked for again only once.
+An undone leg that never healed is cleared once its history is gone, as barring it would make sound runs inconclusive.
+Three more holes were closed later: [copies with no tokens](bugs/wrong-read-waited-for-tokens.md), [late balances](bugs/late-balance-was-dropped.md) and [lists](bugs/second-list-failed.md).

@@ -115,7 +115,7 @@ public final class HarnessNode implements AutoCloseable {
             ledger,
             shelf,
             book,
-            new ChangeFile(dataDir),
+            new ChangeFile(dataDir, book::adopt),
             searches,
             tallying,
             loop("pulse"),

@@ -26,6 +26,7 @@ import io.ledgerwatch.harness.auditor.Hearing;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.auditor.RunObserver.Known;
 import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Outages;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.writer.Courier;
@@ -164,7 +165,9 @@ final class Watch {
                   .map(Node::name)
                   .collect(Collectors.toSet()),
               node -> Survivors.testimony(deployment.folder().data(node), plan.bank()),
-              node -> new ChangeFile(deployment.folder().data(node)));
+              node ->
+                  new ChangeFile(
+                      deployment.folder().data(node), lost -> observer.learn(Facts.of(lost))));
       while (!ended() && objections.isEmpty()) {
         step(injector, hearing).ifPresent(objections::add);
         interrupt.sleep(TICK);

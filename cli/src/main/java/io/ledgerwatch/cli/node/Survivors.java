@@ -50,6 +50,7 @@ public final class Survivors {
   public static Facts suspicions(List<RunFolder> folders) {
     return folders.stream()
         .flatMap(Survivors::dataFolders)
+        .filter(Files::isDirectory)
         .map(dir -> new SuspicionFile(dir).load())
         .filter(saved -> !saved.equals(Suspicions.NONE))
         .reduce(Suspicions::merge)

@@ -239,7 +239,7 @@ public final class AuditorNode {
     if (heard == null
         || heard.claim().term() != beat.claim().term()
         || heard.claim().rank() != beat.claim().rank()) {
-      reads.leaderChanged();
+      reads.sendChangesAgain();
     }
     time.hear(beat.facts().clock().time());
     if (beat.order().mode() == Load.Mode.RUN && beat.facts().clock().loadStartedAt() != null) {
@@ -257,6 +257,7 @@ public final class AuditorNode {
 
   private LeaderUpdate.Reply lastWord(Facts.Digest theirs) {
     reads.readBook();
+    reads.sendChangesAgain();
     return reply(theirs, LeaderUpdate.Cargo.BRIEF, gather());
   }
 

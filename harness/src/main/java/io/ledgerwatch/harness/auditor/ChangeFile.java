@@ -2,19 +2,21 @@ package io.ledgerwatch.harness.auditor;
 
 import io.ledgerwatch.api.kit.AtomicFile;
 import io.ledgerwatch.harness.reads.BalanceChange;
+import io.ledgerwatch.harness.reads.Suspicions;
 import io.ledgerwatch.wire.Json;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.MappingIterator;
 
 /**
  * The file {@code changes.jsonl} in a node's data folder, with a line for each of its {@link
@@ -24,8 +26,11 @@ public final class ChangeFile implements UnjudgedChanges.Disk {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeFile.class);
 
   private final Path file;
+  private final Consumer<Suspicions> damaged;
 
-  public ChangeFile(Path dataDir) {
+  /** {@code damaged} is given what stands for the lines that cannot be read. */
+  public ChangeFile(Path dataDir, Consumer<Suspicions> damaged) {
+    this.damaged = damaged;
     file = dataDir.resolve("changes.jsonl");
   }
 
@@ -33,11 +38,16 @@ public final class ChangeFile implements UnjudgedChanges.Disk {
   @Override
   public List<BalanceChange> load() {
     List<BalanceChange> all = new ArrayList<>();
-    try (MappingIterator<BalanceChange> lines =
-        Json.MAPPER.readerFor(BalanceChange.class).readValues(file)) {
-      lines.forEachRemaining(all::add);
-    } catch (JacksonException e) {
+    try {
+      String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+      text.substring(0, text.lastIndexOf('\n') + 1)
+          .lines()
+          .forEach(line -> all.add(Json.MAPPER.readValue(line, BalanceChange.class)));
+    } catch (NoSuchFileException e) {
+      return List.of();
+    } catch (IOException | JacksonException e) {
       LOG.debug("{} has only {} changes: {}", file, all.size(), e.getMessage());
+      damaged.accept(Suspicions.ofDamaged(file));
     }
     return all;
   }

@@ -6,6 +6,8 @@ import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.log.writer.Courier;
+import io.ledgerwatch.harness.reads.BalanceChange;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,12 +23,17 @@ import java.util.stream.Stream;
  * cut off. At the close it then tells the leader that they have nothing more to say.
  */
 public final class Hearing {
+  private static final long AGAIN_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private record HandedIn(Set<BalanceChange> changes, long againAt) {}
+
   private final Courier courier;
   private final RunObserver observer;
   private final Set<String> own;
   private final Function<String, List<Testimony>> disks;
   private final Function<String, UnjudgedChanges.Disk> changes;
   private final Map<String, List<CompletableFuture<Void>>> begun = new HashMap<>();
+  private final Map<String, HandedIn> handedIn = new HashMap<>();
   private boolean closing;
 
   /**
@@ -75,11 +82,24 @@ public final class Hearing {
         .filter(node -> !begun.containsKey(node))
         .sorted()
         .forEachOrdered(this::testify);
+    handedIn.keySet().retainAll(absent);
+    absent.stream().sorted().forEachOrdered(this::handInChanges);
+  }
+
+  /** A node that is cut off may go on reading the store, so its file is looked at again. */
+  private void handInChanges(String node) {
+    long now = courier.loop().nanoTime();
+    HandedIn last = handedIn.getOrDefault(node, new HandedIn(Set.of(), now));
+    if (now - last.againAt >= 0) {
+      List<BalanceChange> all = changes.apply(node).load();
+      observer.handIn(all.stream().filter(one -> !last.changes.contains(one)).toList());
+      handedIn.put(node, new HandedIn(new HashSet<>(all), now + AGAIN_NANOS));
+    }
   }
 
   /** A worker may hear replies until its streams are closed, so only a later reading vouches. */
   private void testify(String node) {
-    observer.handIn(changes.apply(node).load());
+
     List<Testimony> first = disks.apply(node);
     Set<Long> streams = first.stream().map(Testimony::stream).collect(Collectors.toSet());
     observer.learn(Witnesses.told(List.of(), first.stream().flatMap(Testimony::mark).toList()));

@@ -17,6 +17,8 @@ import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Tails;
 import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.reads.BalanceChange;
+import io.ledgerwatch.harness.reads.FirstLists;
+import io.ledgerwatch.harness.reads.JudgedChanges;
 import io.ledgerwatch.harness.reads.Readers;
 import io.ledgerwatch.harness.reads.Reading;
 import io.ledgerwatch.harness.reads.Suspicion;
@@ -60,6 +62,7 @@ final class ReadLink implements Readers.Listener {
   private long periods;
   private volatile Optional<Reading> due = Optional.empty();
   private volatile boolean underLoad;
+  private volatile long verifiedWindow;
   private volatile @Nullable Instant loadStartedAt;
   private volatile @Nullable Readers readers;
 
@@ -141,6 +144,7 @@ final class ReadLink implements Readers.Listener {
   private void tellReaders() {
     Facts facts = keeper.facts();
     loadStartedAt = facts.clock().loadStartedAt();
+    verifiedWindow = facts.verifiedWindow();
     due = Optional.of(facts.part(Reading.NONE)).filter(any -> isDue());
     underLoad = facts.phase() == Phase.LOAD && !facts.clock().paused();
   }
@@ -156,7 +160,11 @@ final class ReadLink implements Readers.Listener {
             || keeper.facts().phase() == Phase.CLOSING
             || keeper.facts().clock().loadMillis() < SHORT_LOAD_MILLIS;
     if (started != null && isDue() && inTurn) {
-      keeper.learn(Facts.of(started.reading()));
+      Reading reading = started.reading();
+      // Reads count only together with what looked wrong in them.
+      readBook();
+      keeper.learn(Facts.of(reading));
+      reading.passedOver().forEach(sentence -> keeper.learn(Facts.excluding(sentence)));
     }
   }
 
@@ -170,12 +178,33 @@ final class ReadLink implements Readers.Listener {
     changes.add(seen);
   }
 
-  /** The changes that the leader is to be sent now. */
-  List<BalanceChange> takeChanges() {
-    return changes.take(keeper.facts().verifiedWindow());
+  @Override
+  public void excused(List<BalanceChange> provisional) {
+    changes.remove(provisional);
   }
 
-  void leaderChanged() {
+  @Override
+  public void listed(List<FirstLists.Listing> stretches) {
+    loop.execute(() -> keeper.learn(Facts.of(new FirstLists(verifiedWindow, stretches))));
+  }
+
+  @Override
+  public void suspected(Suspicions theirs) {
+    loop.execute(() -> hear(theirs));
+  }
+
+  @Override
+  public long verifiedWindow() {
+    return verifiedWindow;
+  }
+
+  /** The changes that the leader is to be sent now. */
+  List<BalanceChange> takeChanges() {
+    return changes.take(keeper.facts().verifiedWindow(), keeper.facts().part(JudgedChanges.NONE));
+  }
+
+  /** For a new leader, and for the last word before a verdict. */
+  void sendChangesAgain() {
     changes.sendAgain();
   }
 

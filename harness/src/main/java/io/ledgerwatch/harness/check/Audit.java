@@ -17,6 +17,8 @@ import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.SlotTotals;
 import io.ledgerwatch.harness.reads.BalanceChange;
+import io.ledgerwatch.harness.reads.FirstLists;
+import io.ledgerwatch.harness.reads.JudgedChanges;
 import io.ledgerwatch.harness.reads.Reading;
 import io.ledgerwatch.harness.reads.Suspicions;
 import io.ledgerwatch.wire.Loop;
@@ -85,7 +87,11 @@ public final class Audit {
     delayNanos = spec.auditDelay().toNanos();
     snapshotPeriod = new SnapshotPeriod(spec, layout.copies().size());
     windows = new Windows(layout, from, loop.nanoTime());
-    reads = new ReadAudit(from.window(), copy -> layout.kind(copy).downstream());
+    reads =
+        new ReadAudit(
+            from.window(),
+            keeper.facts().part(LastBalances.NONE),
+            copy -> layout.kind(copy).downstream());
     doubts = new DoubtAudit(scope, auditors, windows, keeper);
     paths = new PathAudit(scope, store, keeper);
     PartAudit parts = new PartAudit(windows, this::advance);
@@ -185,7 +191,7 @@ public final class Audit {
 
   /** Takes what readers have seen, to be held against the history. */
   public void judge(List<BalanceChange> changes) {
-    reads.add(changes);
+    reads.add(changes, keeper.facts().part(JudgedChanges.NONE));
     judgeReads();
   }
 
@@ -372,9 +378,11 @@ public final class Audit {
               rows,
               join,
               totals);
+      ListAudit.changedPasts(windows, end, keeper.facts().part(FirstLists.NONE))
+          .forEach(found -> keeper.learn(Facts.of(found)));
       windows.verify(end);
-      keeper.learn(Facts.of(progress));
       judgeReads();
+      keeper.learn(Facts.of(progress));
     }
   }
 
@@ -384,6 +392,7 @@ public final class Audit {
     }
     ReadAudit.Judged judged = reads.judge(progress.window());
     judged.suspicions().forEach(one -> keeper.learn(Facts.of(Suspicions.NONE.with(one))));
+    judged.handedOn().forEach(part -> keeper.learn(Facts.of(part)));
     if (judged.changes() > 0) {
       keeper.learn(Facts.of(keeper.facts().part(Reading.NONE).judging(judged.changes())));
     }

@@ -142,7 +142,7 @@ final class DoubtAudit {
           && one.through() <= checked.applyAsLong(one.copy())) {
         asking++;
         ask(one, checked.applyAsLong(one.copy()));
-      } else if (one.state == State.WRONG && isDue(one, checked)) {
+      } else if (one.state == State.WRONG && !one.doubt.unprovable() && isDue(one, checked)) {
         Suspicion proven = one.suspicion.at(new Suspicion.Proven(one.doubt.reads()));
         keeper.learn(Facts.of(known().with(proven.since(one.doubt.since().floor()))));
       }

@@ -4,22 +4,24 @@ import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.capture.Watched;
+import io.ledgerwatch.harness.facts.Part;
 import io.ledgerwatch.harness.reads.BalanceChange;
+import io.ledgerwatch.harness.reads.JudgedChanges;
 import io.ledgerwatch.harness.reads.Question;
 import io.ledgerwatch.harness.reads.ReadDoubt;
 import io.ledgerwatch.harness.reads.Suspicion;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -29,14 +31,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds the reads of copies that cannot read the past against their history, as soon as that has
  * been read. A balance that history lacks becomes a suspicion, which {@link DoubtAudit} proves once
- * the stored rows are known to be right.
+ * the stored rows are known to be right. So does one whose history is gone before any leader has
+ * judged it, though that proves nothing.
  */
 final class ReadAudit {
   private static final int MAX_WAITING = 200_000;
   private static final int MAX_ROWS = 4;
 
-  /** Verified windows stay this long, for changes that are still on their way from a reader. */
-  private static final int KEPT_WINDOWS = 80;
+  /** Verified windows stay, for readers that are away, until their states take 32 MiB. */
+  private static final long MAX_KEPT_STATES = 1 << 22;
+
+  /** What keeping a window costs besides its states, counted in states. */
+  private static final int COST_OF_A_WINDOW = 20;
+
+  private static final int LEAST_KEPT_WINDOWS = 16;
 
   /** A heartbeat can share its position with the commits on either side of it. */
   private static final int SLACK_WINDOWS = 2;
@@ -44,11 +52,21 @@ final class ReadAudit {
   /**
    * One window of one copy.
    *
-   * @param states what the watched accounts held before and after each change; null for a gap
+   * @param states what the watched accounts held before and after each change, in order; null for a
+   *     gap
    */
-  private record Listed(Heartbeat end, @Nullable Set<Long> states) {
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Listed(Heartbeat end, long @Nullable [] states) {
     boolean has(long state) {
-      return states != null && states.contains(state);
+      return states != null && Arrays.binarySearch(states, state) >= 0;
+    }
+
+    LongStream all() {
+      return states == null ? LongStream.empty() : LongStream.of(states);
+    }
+
+    long cost() {
+      return COST_OF_A_WINDOW + all().count();
     }
   }
 
@@ -57,6 +75,7 @@ final class ReadAudit {
     NOT_YET,
     LISTED,
     UNLISTED,
+    /** The copy has legally dropped or replaced that stretch, or it was old when it was read. */
     NO_HISTORY
   }
 
@@ -74,10 +93,16 @@ final class ReadAudit {
   /** For each heartbeat, the window that was verified when it was acknowledged. */
   private final NavigableMap<Long, Long> verifiedAt = new TreeMap<>();
 
-  private final Set<BalanceChange> waiting = new LinkedHashSet<>();
+  private final Map<BalanceChange.Serial, BalanceChange> waiting = new LinkedHashMap<>();
 
-  /** Readers send each change more than once. */
-  private final Set<BalanceChange> heard = new HashSet<>();
+  /** What earlier leaders have left of the windows through {@link #start}. */
+  private final LastBalances inherited;
+
+  /** Readers send each change until the facts have it among these. */
+  private JudgedChanges done = JudgedChanges.NONE;
+
+  private boolean didAVerifiedOne;
+  private long keptStates;
 
   /** By window, the changes that were judged. They count once no other leader will judge them. */
   private final NavigableMap<Long, Integer> uncounted = new TreeMap<>();
@@ -89,7 +114,8 @@ final class ReadAudit {
   private long knownAfter;
 
   /** {@code inOrder} says whether a copy shows commits only in the order of its history. */
-  ReadAudit(long start, Predicate<String> inOrder) {
+  ReadAudit(long start, LastBalances before, Predicate<String> inOrder) {
+    inherited = before;
     this.start = start;
     this.inOrder = inOrder;
     knownAfter = start;
@@ -100,27 +126,35 @@ final class ReadAudit {
   }
 
   void history(String copy, Heartbeat end, @Nullable Set<Long> states) {
-    histories
-        .computeIfAbsent(copy, none -> new TreeMap<>())
-        .put(end.ordinal(), new Listed(end, states));
+    Listed listed =
+        new Listed(
+            end, states == null ? null : states.stream().mapToLong(one -> one).sorted().toArray());
+    histories.computeIfAbsent(copy, none -> new TreeMap<>()).put(end.ordinal(), listed);
+    keptStates += listed.cost();
     hasNews = true;
   }
 
-  void add(List<BalanceChange> changes) {
+  /** {@code judged} are those that any leader has dealt with. */
+  void add(List<BalanceChange> changes, JudgedChanges judged) {
     for (BalanceChange change : changes) {
-      if (waiting.size() < MAX_WAITING && heard.add(change)) {
-        hasNews |= waiting.add(change);
+      if (waiting.size() < MAX_WAITING
+          && !done.has(change.serial())
+          && !judged.has(change.serial())) {
+        hasNews |= !change.equals(waiting.put(change.serial(), change));
       }
     }
   }
 
   /** Whether a change that was read before a window's heartbeat still waits for its history. */
   boolean waitsBefore(long window) {
-    return waiting.stream().anyMatch(change -> change.since().ordinal() < window);
+    return waiting.values().stream().anyMatch(change -> change.since().ordinal() < window);
   }
 
-  /** How many changes were judged in the newly verified windows, and the new suspicions. */
-  record Judged(int changes, List<Suspicion> suspicions) {}
+  /**
+   * @param changes how many were judged in the newly verified windows
+   * @param handedOn what readers and the next leader need to know, once the suspicions are facts
+   */
+  record Judged(int changes, List<Suspicion> suspicions, List<Part<?>> handedOn) {}
 
   /** Judges the changes whose history has been read. */
   Judged judge(long verified) {
@@ -129,39 +163,64 @@ final class ReadAudit {
     Map<Long, Integer> counted = uncounted.headMap(verified, true);
     int changes = counted.values().stream().mapToInt(Integer::intValue).sum();
     counted.clear();
-    if (verified > lastVerified) {
-      lastVerified = verified;
-      forgetBefore(verified - KEPT_WINDOWS);
+    // Each change to the facts is saved, so these go with the progress unless that is past them.
+    List<Part<?>> handedOn = new ArrayList<>();
+    if (!done.equals(JudgedChanges.NONE) && (verified > lastVerified || didAVerifiedOne)) {
+      handedOn.add(done);
     }
-    return new Judged(changes, suspicions);
+    didAVerifiedOne = false;
+    if (verified > lastVerified) {
+      balancesThrough(verified).ifPresent(handedOn::add);
+      lastVerified = verified;
+      forgetTheOldest();
+    }
+    return new Judged(changes, suspicions, handedOn);
   }
 
-  /** Keeps what is needed to judge the reads that were made from this window on. */
-  private void forgetBefore(long window) {
-    Map.Entry<Long, Long> marked = verifiedAt.floorEntry(window);
-    knownAfter = marked == null ? knownAfter : marked.getValue();
-    histories.values().forEach(history -> history.headMap(knownAfter, true).clear());
+  private Optional<LastBalances> balancesThrough(long verified) {
+    return histories.values().stream()
+        .flatMap(history -> history.subMap(lastVerified, false, verified, true).values().stream())
+        .map(window -> LastBalances.of(window.end().ordinal(), window.all()))
+        .filter(some -> !some.equals(LastBalances.NONE))
+        .reduce(LastBalances::merge);
+  }
+
+  private void forgetTheOldest() {
+    Map.Entry<Long, Long> needed = verifiedAt.floorEntry(lastVerified - LEAST_KEPT_WINDOWS);
+    while (keptStates > MAX_KEPT_STATES && needed != null && knownAfter < needed.getValue()) {
+      knownAfter++;
+      for (NavigableMap<Long, Listed> history : histories.values()) {
+        Listed forgotten = history.remove(knownAfter);
+        keptStates -= forgotten == null ? 0 : forgotten.cost();
+      }
+    }
     verifiedAt.headMap(knownAfter, true).clear();
-    heard.removeIf(change -> change.through() <= knownAfter);
   }
 
   private List<Suspicion> judgeWaiting() {
     Map<Alike, List<BalanceChange>> unlisted = new LinkedHashMap<>();
-    for (Iterator<BalanceChange> all = waiting.iterator(); all.hasNext(); ) {
+    List<BalanceChange.Serial> dealtWith = new ArrayList<>();
+    for (Iterator<BalanceChange> all = waiting.values().iterator(); all.hasNext(); ) {
       BalanceChange change = all.next();
       Match match = match(change);
       if (match != Match.NOT_YET) {
         all.remove();
+        dealtWith.add(change.serial());
+        didAVerifiedOne |= change.through() <= lastVerified;
       }
       if (match == Match.LISTED || match == Match.UNLISTED) {
         uncounted.merge(change.through(), 1, Integer::sum);
       }
       if (match == Match.UNLISTED) {
         Alike alike =
-            new Alike(change.copy(), change.before(), earliestUnseen(change) >= knownAfter);
+            new Alike(
+                change.copy(),
+                change.before(),
+                !change.provisional() && earliestUnseen(change) >= knownAfter);
         unlisted.computeIfAbsent(alike, first -> new ArrayList<>()).add(change);
       }
     }
+    done = done.merge(JudgedChanges.of(dealtWith));
     return unlisted.entrySet().stream()
         .map(one -> suspicion(one.getKey(), one.getValue()))
         .toList();
@@ -170,9 +229,7 @@ final class ReadAudit {
   private Match match(BalanceChange change) {
     NavigableMap<Long, Listed> history =
         histories.getOrDefault(change.copy(), Collections.emptyNavigableMap());
-    if (change.through() <= knownAfter) {
-      return Match.NO_HISTORY;
-    }
+
     if (history.higherKey(change.since().ordinal()) == null) {
       return Match.NOT_YET;
     }
@@ -181,9 +238,14 @@ final class ReadAudit {
         history
             .subMap(earliestUnseen(change), false, end == null ? Long.MAX_VALUE : end, true)
             .values();
+    boolean beforeThisLeader = earliestUnseen(change) < start;
     if (LongStream.of(change.from(), change.to())
         .map(balance -> Watched.state(change.account(), balance))
-        .allMatch(state -> windows.stream().anyMatch(window -> window.has(state)))) {
+        .allMatch(
+            state ->
+                windows.stream().anyMatch(window -> window.has(state))
+                    || (beforeThisLeader
+                        && inherited.has(state, change.since().ordinal(), change.through())))) {
       return Match.LISTED;
     }
     if (end == null) {
@@ -191,9 +253,12 @@ final class ReadAudit {
     }
     Listed shown = history.get(change.until().ordinal());
     // A heartbeat that is not in the history was shown on a branch that a failover dropped.
-    boolean dropped = shown == null ? change.before() == null : !shown.end().equals(change.until());
+    boolean dropped =
+        shown == null
+            ? change.before() == null && change.until().ordinal() > knownAfter
+            : !shown.end().equals(change.until());
     return dropped
-            || change.since().ordinal() < knownAfter
+            || (change.old() && earliestUnseen(change) < knownAfter)
             || windows.stream().anyMatch(window -> window.states() == null)
         ? Match.NO_HISTORY
         : Match.UNLISTED;

@@ -11,6 +11,7 @@ import io.ledgerwatch.audit.evidence.EvidenceJson;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.join.SlotSum;
 import io.ledgerwatch.harness.reads.AreaReading;
+import io.ledgerwatch.harness.reads.ReadDoubt;
 import io.ledgerwatch.harness.reads.Reading;
 import io.ledgerwatch.wire.Json;
 import java.io.IOException;
@@ -38,11 +39,14 @@ public final class FactFiles implements FactKeeper.Shelf {
       EvidenceJson.MIGRATION
           .add(AreaReading.class, "lateSteps", 0L)
           .add(AreaReading.class, "loadedMillis", 0L)
+          .add(AreaReading.class, "missedSteps", 0L)
+          .add(AreaReading.class, "keptUpMillis", 0L)
           .add(AreaReading.Stretch.class, "gap", 0L)
           .add(Chain.Term.class, "holder", null)
           .add(Chain.Term.class, "position", null)
           .add(CopyCoverage.class, "refusals", Map.of())
           .add(Deeds.class, "applications", List.of())
+          .add(DropCounts.class, "refusals", Map.of())
           .add(EpochRange.class, "seen", null)
           .add(Join.State.class, "slots", SlotSum.ZERO)
           .add(HistoryCoverage.class, "transfersBefore", Map.of())
@@ -50,6 +54,7 @@ public final class FactFiles implements FactKeeper.Shelf {
           .add(OwnSums.class, "troubles", Map.of())
           .add(SnapshotOnly.class, "followers", List.of())
           .add(Progress.class, "slots", SlotTotals.UNKNOWN)
+          .add(ReadDoubt.class, "unprovable", false)
           .add(Reading.class, "owedMillis", 0L)
           .add(RunClock.class, "deadMillis", 0L)
           .add(RunClock.class, "outages", List.of())

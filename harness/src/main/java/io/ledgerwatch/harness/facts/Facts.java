@@ -91,7 +91,7 @@ public final class Facts {
     return NONE.with(facts -> facts.suspicion = reason);
   }
 
-  /** For the opening alone. What goes missing after it is {@link Owed}, and never excused. */
+  /** A sentence for the report on what was not checked. It excuses nothing that is {@link Owed}. */
   public static Facts excluding(String sentence) {
     return NONE.with(facts -> facts.skipped = List.of(new Encoded<>(sentence)));
   }

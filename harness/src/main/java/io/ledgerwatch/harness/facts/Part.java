@@ -5,7 +5,10 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.harness.auditor.FollowerMarks;
+import io.ledgerwatch.harness.check.LastBalances;
 import io.ledgerwatch.harness.check.WindowEnds;
+import io.ledgerwatch.harness.reads.FirstLists;
+import io.ledgerwatch.harness.reads.JudgedChanges;
 import io.ledgerwatch.harness.reads.Reading;
 import io.ledgerwatch.harness.reads.Suspicions;
 import java.util.List;
@@ -21,6 +24,9 @@ import java.util.List;
   @JsonSubTypes.Type(value = Markers.class, name = "markers"),
   @JsonSubTypes.Type(value = Reading.class, name = "reading"),
   @JsonSubTypes.Type(value = Suspicions.class, name = "suspicions"),
+  @JsonSubTypes.Type(value = JudgedChanges.class, name = "judged-changes"),
+  @JsonSubTypes.Type(value = LastBalances.class, name = "last-balances"),
+  @JsonSubTypes.Type(value = FirstLists.class, name = "first-lists"),
   @JsonSubTypes.Type(value = Proof.class, name = "proof"),
   @JsonSubTypes.Type(value = Tails.class, name = "tails"),
   @JsonSubTypes.Type(value = HeldChecks.class, name = "checks"),

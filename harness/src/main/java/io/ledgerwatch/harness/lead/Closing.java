@@ -9,12 +9,14 @@ import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.search.Searches;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * From the end of the load to the ending. It steers towards a {@link Prover proof}, and says when
@@ -114,7 +116,23 @@ final class Closing {
       witnesses.call(logIsClosed());
       return giveUp(audit, searches, forked);
     }
-    return prover.attempt(audit.progress()).or(() -> giveUp(audit, searches, forked));
+    Optional<Ending> proven = prover.attempt(audit.progress());
+    proven.ifPresent(any -> listTheSilent());
+    return proven.or(() -> giveUp(audit, searches, forked));
+  }
+
+  private void listTheSilent() {
+    List<String> silent =
+        Stream.concat(auditors.silent().stream(), witnesses.silent().stream())
+            .filter(node -> !keeper.facts().part(Witnesses.NONE).testified().contains(node))
+            .distinct()
+            .toList();
+    if (!silent.isEmpty()) {
+      keeper.learn(
+          Facts.excluding(
+              "Nobody spoke for %s at the close. What those nodes had read and not yet told of counts only if their disks are read."
+                  .formatted(String.join(", ", silent))));
+    }
   }
 
   private Optional<Ending> giveUp(Audit audit, Searches searches, boolean forked) {

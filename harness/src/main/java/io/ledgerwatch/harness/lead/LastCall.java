@@ -82,6 +82,11 @@ public final class LastCall {
         || now - current.begunAt > RollCall.GONE_NANOS + patienceNanos.getAsLong();
   }
 
+  /** Those that the latest call has not heard. */
+  Set<String> silent() {
+    return round == null ? Set.of() : round.silent;
+  }
+
   /** A number that changes when a call begins. */
   long headway() {
     return round == null ? 0 : round.window;

@@ -80,8 +80,10 @@ final class Pacing {
   /** Readers may have half of the load that a pass does not need. */
   void seeReaders(Facts facts, long committed) {
     double kept = (1 + spec.minLoad()) / 2 * spec.rate() * facts.clock().loadMillis() / 1000;
-    throttle.seeReaders(loop.nanoTime(), facts.part(Reading.NONE).lateSteps(), committed >= kept);
-    readers.see(loop.nanoTime(), facts.part(Reading.NONE));
+    Reading reading = facts.part(Reading.NONE);
+    throttle.seeReaders(
+        loop.nanoTime(), reading.lateSteps(), reading.missedSteps(), committed >= kept);
+    readers.see(loop.nanoTime(), reading);
   }
 
   Pace pace() {

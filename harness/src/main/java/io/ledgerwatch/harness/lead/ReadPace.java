@@ -4,7 +4,8 @@ import java.time.Duration;
 
 /**
  * Lowers the load while readers of single rows fall behind it, which they report well before they
- * leave anything out. If half the load does not help, it is given back for a while.
+ * leave anything out. If half the load does not help, it is given back for a while. But while they
+ * pass commits over, it is cut further until they stop.
  */
 final class ReadPace {
   static final String STAGE = "reads of single rows";
@@ -24,13 +25,21 @@ final class ReadPace {
   private static final double RISING = 1.25;
 
   private static final double LEAST_SHARE = CUT * CUT;
+  private static final double LEAST_SHARE_WHILE_MISSING = 1.0 / 16;
   private static final Duration GIVEN_BACK = Duration.ofMinutes(2);
 
   private final CommitCurve commits;
   private boolean looked;
   private long nextAt;
   private long seen = Long.MAX_VALUE;
+  private long seenMissed = Long.MAX_VALUE;
+  private long givenBackUntil;
+  private boolean givenBack;
   private int inVain;
+
+  /** Whether commits were passed over since the load was last whole. It is then not given back. */
+  private boolean hasMissed;
+
   private double loadBefore;
   private double uncut;
   private double allowed = UNLIMITED;
@@ -46,16 +55,20 @@ final class ReadPace {
 
   /**
    * @param lateSteps a count that grows while some reader is behind
+   * @param missedSteps one that grows while some reader passes commits over
    * @param maySpare whether the run can lose load and still pass
    */
-  void see(long now, long lateSteps, boolean maySpare) {
+  void see(long now, long lateSteps, long missedSteps, boolean maySpare) {
     if (looked && now - nextAt < 0) {
       return;
     }
     looked = true;
     nextAt = now + PERIOD.toNanos();
-    boolean behind = lateSteps > seen;
+    givenBack &= now - givenBackUntil < 0;
+    boolean missing = missedSteps > seenMissed;
+    boolean behind = missing || (lateSteps > seen && !givenBack);
     seen = lateSteps;
+    seenMissed = missedSteps;
     double load = commits.perSecond(PERIOD);
     boolean steady = load < RISING * loadBefore;
     loadBefore = load;
@@ -67,13 +80,19 @@ final class ReadPace {
     } else if (allowed == UNLIMITED) {
       uncut = load;
       inVain = 0;
+      hasMissed = missing;
       allowed = CUT * load;
+    } else if (missing) {
+      hasMissed = true;
+      allowed = Math.max(LEAST_SHARE_WHILE_MISSING * uncut, CUT * allowed);
+    } else if (hasMissed) {
+      allowed = Math.min(allowed, Math.max(LEAST_SHARE * uncut, CUT * allowed));
     } else if (allowed > RISE * LEAST_SHARE * uncut || ++inVain < MOST_IN_VAIN) {
       allowed = Math.max(LEAST_SHARE * uncut, CUT * allowed);
     } else {
       allowed = UNLIMITED;
-      nextAt = now + GIVEN_BACK.toNanos();
-      seen = Long.MAX_VALUE;
+      givenBack = true;
+      givenBackUntil = now + GIVEN_BACK.toNanos();
     }
   }
 }

@@ -73,6 +73,10 @@ final class RollCall {
             || (silent.isEmpty() && !keeper.facts().clean()));
   }
 
+  Set<String> silent() {
+    return silent;
+  }
+
   private boolean isQuiet() {
     return quietSince != null && log.statusAskedAt() - quietSince > 0;
   }

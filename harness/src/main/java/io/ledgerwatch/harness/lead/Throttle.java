@@ -180,8 +180,8 @@ final class Throttle {
   }
 
   /** Takes the readers of single rows, as {@link ReadPace#see} does. */
-  void seeReaders(long now, long lateSteps, boolean maySpare) {
-    reads.see(now, lateSteps, maySpare);
+  void seeReaders(long now, long lateSteps, long missedSteps, boolean maySpare) {
+    reads.see(now, lateSteps, missedSteps, maySpare);
   }
 
   /** Transfers a second for all workers; 0 is as many as possible. */

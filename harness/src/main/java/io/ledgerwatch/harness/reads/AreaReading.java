@@ -19,6 +19,8 @@ import java.util.stream.Stream;
  * @param changes balances that changed between two reads, which only the audit can judge
  * @param lateSteps steps in which its reader was behind the load
  * @param loadedMillis for how long sweeps have followed each other under load
+ * @param missedSteps steps in which its reader was so far behind that it passed commits over
+ * @param keptUpMillis for how long some reader has asked under load, and passed no commit over
  */
 @JsonInclude(JsonInclude.Include.NON_DEFAULT)
 public record AreaReading(
@@ -31,7 +33,9 @@ public record AreaReading(
     long notJudged,
     long changes,
     long lateSteps,
-    long loadedMillis) {
+    long loadedMillis,
+    long missedSteps,
+    long keptUpMillis) {
   private static final int MAX_STRETCHES = 6;
   private static final Comparator<Stretch> OUTERMOST_FIRST =
       Comparator.comparingLong(Stretch::from)
@@ -58,7 +62,7 @@ public record AreaReading(
   }
 
   static AreaReading none(String copy) {
-    return new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0, 0);
+    return new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
   }
 
   AreaReading merge(AreaReading other) {
@@ -95,7 +99,9 @@ public record AreaReading(
         Math.max(notJudged, other.notJudged),
         Math.max(changes, other.changes),
         Math.max(lateSteps, other.lateSteps),
-        Math.max(loadedMillis, other.loadedMillis));
+        Math.max(loadedMillis, other.loadedMillis),
+        Math.max(missedSteps, other.missedSteps),
+        Math.max(keptUpMillis, other.keptUpMillis));
   }
 
   /** The longest time with no sweep, from when reading was due until the last question. */

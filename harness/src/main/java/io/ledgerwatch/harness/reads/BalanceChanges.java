@@ -8,13 +8,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Notes where one read of a copy differs from the last, for the audit to judge. A failover may take
- * back what the copy has shown. If the copy's state will tell of that, a change is passed on at
- * once. Otherwise it waits until the copy has gone on, without a break, to a newer heartbeat.
+ * back what the copy has shown. If the copy's state will tell of that, a change is final at once.
+ * Otherwise it is provisional until the copy has gone on, without a break, to a newer heartbeat.
  */
 final class BalanceChanges {
   /** The next heartbeat may be written already. The one after it waits until that one shows. */
@@ -22,19 +22,22 @@ final class BalanceChanges {
 
   private static final int MAX_WAITING = 4096;
 
+  /** A reader that has stood still for so long does not know how far the audit has got. */
+  private static final long STOOD_STILL_MILLIS = 2000;
+
   private final String copy;
-  private final Runnable noticed;
-  private final Consumer<List<BalanceChange>> sink;
+  private final Supplier<BalanceChange.Serial> serials;
+  private final Readers.Listener listener;
   private final Deque<BalanceChange> waiting = new ArrayDeque<>();
   private @Nullable Rows last;
+  private long lastMillis;
   private CopyState beforeLast = CopyState.UNKNOWN;
   private Heartbeat lastShown = Heartbeat.NONE;
 
-  /** {@code noticed} is run for each change, so that one that is never judged is counted. */
-  BalanceChanges(String copy, Runnable noticed, Consumer<List<BalanceChange>> sink) {
-    this.noticed = noticed;
+  BalanceChanges(String copy, Supplier<BalanceChange.Serial> serials, Readers.Listener listener) {
     this.copy = copy;
-    this.sink = sink;
+    this.serials = serials;
+    this.listener = listener;
   }
 
   /**
@@ -46,20 +49,23 @@ final class BalanceChanges {
   List<BalanceChange> read(Rows rows, long atMillis, CopyState before) {
     Heartbeat read = Heartbeat.read(rows.values(), rows.size() - 1);
     Heartbeat shown = read.equals(Heartbeat.NONE) ? lastShown : read;
-    CopyState state = Lives.goesForward(beforeLast) ? beforeLast : null;
+    boolean hasState = Lives.goesForward(beforeLast);
     boolean wentBack = shown.ordinal() < lastShown.ordinal();
     // Until the bank is open, a heartbeat has no floor and balances come from no transfer. A change
     // that is passed on at once needs the second read's own heartbeat to date it.
-    boolean dated = state == null || read.ordinal() >= lastShown.ordinal();
+    boolean dated = !hasState || read.ordinal() >= lastShown.ordinal();
     boolean comparable = lastShown.floor() > 0 && dated;
+    boolean old =
+        lastShown.ordinal() < listener.verifiedWindow()
+            || atMillis - lastMillis > STOOD_STILL_MILLIS;
     List<BalanceChange> changes = new ArrayList<>();
     for (int i = 0; last != null && comparable && i < rows.size() - 1; i++) {
       long from = Decimal.read(last.values(), i);
       long to = Decimal.read(rows.values(), i);
       if (from != Decimal.MALFORMED && to != Decimal.MALFORMED && from != to) {
-        noticed.run();
         changes.add(
             new BalanceChange(
+                serials.get(),
                 copy,
                 rows.keys().get(i),
                 from,
@@ -67,13 +73,15 @@ final class BalanceChanges {
                 atMillis,
                 lastShown,
                 wentBack ? lastShown : shown,
-                state));
+                hasState ? beforeLast : CopyState.UNKNOWN,
+                old));
       }
     }
     last = rows;
+    lastMillis = atMillis;
     beforeLast = before;
     lastShown = shown;
-    if (state == null) {
+    if (!hasState) {
       return changes;
     }
     passOn(changes);
@@ -82,26 +90,27 @@ final class BalanceChanges {
 
   /** Takes the changes of a read that followed the last without a break, and its heartbeat. */
   void unbroken(List<BalanceChange> changes, Heartbeat shown) {
+    passOn(changes);
     waiting.addAll(waiting.size() < MAX_WAITING ? changes : List.of());
     List<BalanceChange> counted = new ArrayList<>();
     while (!waiting.isEmpty()
         && shown.ordinal() >= waiting.element().until().ordinal() + HEARTBEATS_AHEAD) {
-      BalanceChange one = waiting.remove();
-      counted.add(
-          new BalanceChange(
-              copy, one.account(), one.from(), one.to(), one.atMillis(), one.since(), shown, null));
+      counted.add(waiting.remove().unbrokenUntil(shown));
     }
     passOn(counted);
   }
 
-  /** The copy may have been restarted. */
-  void broken() {
+  /** The copy may have been restarted. After a mere silence, the changes stay provisional. */
+  void broken(Lives.Since since) {
+    if (since != Lives.Since.SILENCE && !waiting.isEmpty()) {
+      listener.excused(List.copyOf(waiting));
+    }
     waiting.clear();
   }
 
   private void passOn(List<BalanceChange> changes) {
     if (!changes.isEmpty()) {
-      sink.accept(changes);
+      listener.changed(changes);
     }
   }
 }

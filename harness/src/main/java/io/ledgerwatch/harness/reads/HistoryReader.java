@@ -12,7 +12,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /**
  * Follows the history of a copy that lists its own changes and reads at a position, in steps from
@@ -29,6 +28,9 @@ final class HistoryReader implements Reader {
    */
   private static final long READ_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+  /** It also lists again from the last heartbeat, unless heartbeats have stopped for so long. */
+  private static final long LONGEST_STRETCH_HANDED_ON_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** A step that had more than a heartbeat. */
   private record Step(long after, long at) {}
 
@@ -39,11 +41,13 @@ final class HistoryReader implements Reader {
   private final Sweeps sweeps;
 
   private final Lists lists;
+  private final ListTallies tallies;
   private final ShownReceipts receipts;
   private final List<PartitionReader> partitions = new ArrayList<>();
   private final Deque<Step> lastSteps = new ArrayDeque<>();
   private long position;
   private long steppedAt;
+  private long stretchBeganAt;
   private long steps;
   private boolean stepping;
   private boolean overdue;
@@ -65,7 +69,8 @@ final class HistoryReader implements Reader {
     this.position = position;
 
     slices = new Slices(spec.bank().keys(), loop::nanoTime);
-    lists = new Lists(loop, suspects, slices::mostChanges);
+    lists = new Lists(copy, loop, suspects);
+    tallies = new ListTallies(spec.bank(), copy, loop, listener::listed, position);
     receipts = new ShownReceipts(listener::takenBack);
     steppedAt = loop.nanoTime();
     for (KeyRange range : area.partitions()) {
@@ -78,7 +83,11 @@ final class HistoryReader implements Reader {
 
   @Override
   public long position() {
-    return lastSteps.isEmpty() ? position : lastSteps.element().after();
+    long again = lastSteps.isEmpty() ? position : lastSteps.element().after();
+    boolean recent =
+        tallies.stretchStart() > 0
+            && loop.nanoTime() - stretchBeganAt < LONGEST_STRETCH_HANDED_ON_NANOS;
+    return recent ? Math.min(again, tallies.stretchStart()) : again;
   }
 
   @Override
@@ -96,11 +105,15 @@ final class HistoryReader implements Reader {
     stepping = true;
     overdue = false;
     loop.when(
-        copy.newest(),
+        area.wholeCopy()
+            ? tallies.checkTokens().thenCompose(checked -> copy.newest())
+            : copy.newest(),
         (newest, failure) -> {
           stepping = failure == null;
           if (stepping) {
             stepTo(newest);
+          } else {
+            sweeps.stepped(false);
           }
         });
   }
@@ -116,27 +129,30 @@ final class HistoryReader implements Reader {
     int count = slices.count();
     int most = slices.mostChanges();
     long startedAt = steppedAt;
-    Supplier<CompletableFuture<List<List<Changes>>>> list =
-        () ->
-            Futures.all(
-                area.partitions().stream()
-                    .map(range -> list(slices.of(range, count, step), after, newest, most))
-                    .toList());
     loop.when(
-        list.get(),
+        Futures.all(
+            area.partitions().stream()
+                .map(range -> list(slices.of(range, count, step), after, newest, most))
+                .toList()),
         (listed, failure) -> {
           stepping = false;
           if (failure == null) {
             measure(listed, count, startedAt);
-            take(listed, count, most, after, newest);
-            if (area.wholeCopy() && count == 1) {
-              lists.check(listed, list);
+            boolean inTime = loop.nanoTime() - startedAt < Sweeps.BRIEF_FAULT_NANOS;
+            boolean readAll = take(listed, count, most, after, newest);
+            // With few changes it is the store that is slow, and less load would not help.
+            sweeps.stepped(!(inTime && readAll) && size(listed) > Slices.MANY_CHANGES);
+            if (area.wholeCopy()) {
+              checkWhole(listed, count, most, after, newest);
             }
             if (overdue) {
               step();
             }
-          } else if (CopyCalls.isCollected(failure)) {
-            skipTo(newest);
+          } else {
+            sweeps.stepped(false);
+            if (CopyCalls.isCollected(failure)) {
+              skipTo(newest);
+            }
           }
         });
   }
@@ -163,8 +179,27 @@ final class HistoryReader implements Reader {
     }
   }
 
-  private void take(List<List<Changes>> listed, int count, int most, long after, long through) {
-    if (listed.stream().mapToInt(CopyCalls::count).sum() > 1) {
+  private void checkWhole(
+      List<List<Changes>> listed, int count, int most, long after, long through) {
+    if (listed.stream().anyMatch(pages -> CopyCalls.count(pages) >= most)) {
+      tallies.skip();
+      return;
+    }
+    long start = tallies.stretchStart();
+    tallies.take(listed.stream().flatMap(List::stream).toList(), count == 1);
+    stretchBeganAt = tallies.stretchStart() == start ? stretchBeganAt : loop.nanoTime();
+    if (count == 1) {
+      lists.check(listed, after, through);
+    }
+  }
+
+  private static int size(List<List<Changes>> listed) {
+    return listed.stream().mapToInt(CopyCalls::count).sum();
+  }
+
+  /** Says whether all the rows that were listed are read back. */
+  private boolean take(List<List<Changes>> listed, int count, int most, long after, long through) {
+    if (size(listed) > 1) {
       long now = loop.nanoTime();
       lastSteps.removeIf(step -> now - step.at() > READ_AGAIN_NANOS);
       lastSteps.add(new Step(after, now));
@@ -172,6 +207,7 @@ final class HistoryReader implements Reader {
     listed.forEach(pages -> pages.forEach(receipts::take));
     position = through;
     steppedAt = loop.nanoTime();
+    boolean readAll = true;
     for (int i = 0; i < partitions.size(); i++) {
       PartitionReader partition = partitions.get(i);
       KeyRange range = area.partitions().get(i);
@@ -179,20 +215,25 @@ final class HistoryReader implements Reader {
       // A list that was cut does not say what any row holds at its end.
       if (CopyCalls.count(listed.get(i)) >= most) {
         partition.forget();
-        sweeps.late();
-      } else if (!partition.listed(listed.get(i), after, through, whole)) {
-        sweeps.late();
+        readAll = false;
+      } else {
+        readAll &= partition.listed(listed.get(i), after, through, whole);
       }
       if (partition.isEmpty()) {
         sweeps.read(i, 0);
       }
     }
+    if (!readAll) {
+      sweeps.late();
+    }
+    return readAll;
   }
 
   private void skipTo(long newest) {
     position = newest;
     steppedAt = loop.nanoTime();
     lastSteps.clear();
+    tallies.skip();
     partitions.forEach(PartitionReader::forget);
   }
 }

@@ -3,88 +3,133 @@ package io.ledgerwatch.harness.reads;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Receipt;
-import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
-import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.wire.Loop;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntSupplier;
-import java.util.function.Supplier;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * A list of changes is a read too. One that has only a part of a transfer is asked for again, and
- * was wrong if the second list has all of it and the missing part. If the second list is the same,
- * the commit itself is at fault, and the audit finds it.
- */
+/** A list of changes is a read too. One that has only a part of a transfer is asked for again. */
 final class Lists {
+  private final CopyCalls copy;
   private final Loop loop;
   private final Suspects suspects;
-  private final IntSupplier cutAt;
+
+  /** Of a copy that is not atomic, where such a list is usual and so raises no suspicion. */
+  private @Nullable ListQuestion usual;
+
   private boolean asking;
 
-  Lists(Loop loop, Suspects suspects, IntSupplier cutAt) {
+  Lists(CopyCalls copy, Loop loop, Suspects suspects) {
+    this.copy = copy;
     this.loop = loop;
     this.suspects = suspects;
-    this.cutAt = cutAt;
   }
 
-  /** Takes the pages of every partition of a copy. */
-  void check(List<List<Changes>> first, Supplier<CompletableFuture<List<List<Changes>>>> again) {
-    if (asking || isCut(first) || hasWholeTransfers(first)) {
-      return;
+  /** Takes all the pages of every partition of a copy, between two positions. */
+  void check(List<List<Changes>> listed, long after, long through) {
+    List<Changes> pages = listed.stream().flatMap(List::stream).toList();
+    boolean whole = hasAsManyLegsAsOwed(pages);
+    if (!whole && copy.store().kind(copy.copy()).atomic()) {
+      firstPartialCommit(pages)
+          .ifPresent(
+              commit ->
+                  suspects.suspect(
+                      new ListQuestion(after, through, commit, excerpt(listed, commit))));
+    } else if (!whole && usual == null) {
+      usual = new ListQuestion(after, through, ListQuestion.ANY, ListQuestion.rows(listed));
     }
+    if (usual != null && !asking) {
+      ask(usual);
+    }
+  }
+
+  /** A suspicion is saved and shared, so it cannot hold the whole list. */
+  private static List<Row> excerpt(List<List<Changes>> listed, long commit) {
+    List<Row> kept = new ArrayList<>();
+    for (List<Changes> partition : listed) {
+      List<Row> rows = ListQuestion.rows(List.of(partition));
+      IntStream.range(0, rows.size())
+          .filter(i -> rows.get(i).position() == commit || i == rows.size() - 1)
+          .forEach(i -> kept.add(rows.get(i)));
+    }
+    return kept;
+  }
+
+  private void ask(ListQuestion question) {
     asking = true;
     loop.when(
-        again.get(),
-        (second, failure) -> {
+        question.ask(copy),
+        (answer, failure) -> {
           asking = false;
-          if (failure == null && !isCut(second) && hasWholeTransfers(second)) {
-            Set<Row> had = rows(first);
-            Set<Row> missing = rows(second);
-            if (missing.containsAll(had)) {
-              missing.removeAll(had);
-              missing.stream().findFirst().ifPresent(suspects::contradicted);
-            }
+          if (failure == null || CopyCalls.isCollected(failure)) {
+            usual = null;
+          }
+          if (answer instanceof Answer.Contradicted found) {
+            suspects.contradicted(found.row());
           }
         });
   }
 
-  private boolean isCut(List<List<Changes>> partitions) {
-    return partitions.stream().anyMatch(pages -> CopyCalls.count(pages) >= cutAt.getAsInt());
-  }
-
-  private static boolean hasWholeTransfers(List<List<Changes>> partitions) {
+  private static boolean hasAsManyLegsAsOwed(List<Changes> pages) {
     long legsOwed = 0;
-    for (Changes page : pages(partitions)) {
+    for (Changes page : pages) {
       for (int i = 0; i < page.size(); i++) {
-        int table = Keys.table(page.keys().get(i));
-        if (table == Keys.ACCOUNTS) {
+        if (Keys.table(page.keys().get(i)) == Keys.ACCOUNTS) {
           legsOwed--;
-        } else if (table == Keys.RECEIPTS) {
-          Receipt receipt = Receipt.read(page.after(), i);
-          legsOwed += receipt == null || receipt.fences() ? 0 : 2;
+        } else {
+          Receipt receipt = transfer(page, i);
+          legsOwed += receipt == null ? 0 : receipt.legs();
         }
       }
     }
     return legsOwed == 0;
   }
 
-  private static Set<Row> rows(List<List<Changes>> partitions) {
-    Set<Row> rows = new LinkedHashSet<>();
-    for (Changes page : pages(partitions)) {
+  private static Optional<Long> firstPartialCommit(List<Changes> pages) {
+    Map<Long, ListedCommit> commits = new TreeMap<>();
+    for (Changes page : pages) {
       for (int i = 0; i < page.size(); i++) {
-        long position = page.versions().get(i);
-        String after = Text.of(page.after(), i);
-        rows.add(new Row(How.SECOND_LIST, page.keys().get(i), position, null, after));
+        commits.computeIfAbsent(page.versions().get(i), first -> new ListedCommit()).add(page, i);
       }
     }
-    return rows;
+    return commits.entrySet().stream()
+        .filter(commit -> !commit.getValue().isWhole())
+        .map(Map.Entry::getKey)
+        .findFirst();
   }
 
-  private static List<Changes> pages(List<List<Changes>> partitions) {
-    return partitions.stream().flatMap(List::stream).toList();
+  private static @Nullable Receipt transfer(Changes page, int i) {
+    Receipt receipt =
+        Keys.table(page.keys().get(i)) == Keys.RECEIPTS ? Receipt.read(page.after(), i) : null;
+    return receipt == null || receipt.fences() ? null : receipt;
+  }
+
+  /** Transfers that commit as a group may share an account's change, or cancel it out. */
+  private static final class ListedCommit {
+    private final Set<Long> changed = new HashSet<>();
+    private final Map<Long, Long> legs = new HashMap<>();
+
+    void add(Changes page, int i) {
+      Receipt receipt = transfer(page, i);
+      if (receipt != null) {
+        receipt.forEachLeg((account, by) -> legs.merge(account, by, Long::sum));
+      } else if (Keys.table(page.keys().get(i)) == Keys.ACCOUNTS) {
+        changed.add(page.keys().get(i));
+      }
+    }
+
+    boolean isWhole() {
+      return legs.keySet().containsAll(changed)
+          && legs.entrySet().stream()
+              .allMatch(leg -> leg.getValue() == 0 || changed.contains(leg.getKey()));
+    }
   }
 }

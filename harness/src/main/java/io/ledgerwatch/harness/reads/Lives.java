@@ -11,7 +11,8 @@ import java.util.function.Supplier;
 
 /**
  * Sorts one reader's answers by the life of the copy's process. An answer is passed on once the
- * copy has been asked for its life both before and after it, so it is judged a little late.
+ * copy has been asked for its life both before and after it, so it is judged a little late. Where
+ * the adapter cannot tell, there is nothing to wait for.
  *
  * @param <T> an answer, with whatever is needed to judge it
  */
@@ -29,6 +30,8 @@ final class Lives<T> {
   enum Since {
     /** The copy may have been restarted, restored or replaced in between. */
     BREAK,
+    /** The same, where only a late answer suggests it. The reader may have stood still instead. */
+    SILENCE,
     /** It has lived on, and may legally have gone back. */
     SAME_LIFE,
     /** It answered all along, and its adapter cannot tell more. */
@@ -36,16 +39,18 @@ final class Lives<T> {
     /** It has lived on, and never goes back while it does. */
     FORWARD;
 
+    boolean mayHaveRestarted() {
+      return this == BREAK || this == SILENCE;
+    }
+
     /** Whether the copy must still show the acknowledged commits that it showed before. */
     boolean keepsCommits() {
       return this == NO_SILENCE || this == FORWARD;
     }
   }
 
-  /**
-   * {@code unbroken} says whether it came soon after the question before its own, with no error.
-   */
-  private record Answer<T>(T value, boolean unbroken) {}
+  /** {@code byItself} is what the calls alone show: an error, a silence, or neither. */
+  private record Answer<T>(T value, Since byItself) {}
 
   private final CopyCalls copy;
   private final Loop loop;
@@ -55,6 +60,9 @@ final class Lives<T> {
 
   /** Whether the last answer that was passed on is known to be of that life. */
   private boolean joined;
+
+  /** Whether the copy's adapter has answered that it knows nothing of restarts. */
+  private boolean tellsNothing;
 
   private boolean busy;
   private boolean failed = true;
@@ -80,6 +88,13 @@ final class Lives<T> {
     return joined ? known : CopyState.UNKNOWN;
   }
 
+  /**
+   * Whether only a silence, which only this reader sees, shows that the copy may have gone back.
+   */
+  boolean goesBySilence() {
+    return tellsNothing && !known.mayGoBack();
+  }
+
   /** Makes a read, unless the last one or a question about the copy's life is under way. */
   void read(Supplier<CompletableFuture<T>> read) {
     if (busy) {
@@ -91,11 +106,17 @@ final class Lives<T> {
         read.get(),
         (value, failure) -> {
           if (failure == null) {
-            waiting.add(new Answer<>(value, !failed && loop.nanoTime() - askedAt < UNBROKEN_NANOS));
+            boolean soon = loop.nanoTime() - askedAt < UNBROKEN_NANOS;
+            waiting.add(
+                new Answer<>(
+                    value, failed ? Since.BREAK : soon ? Since.NO_SILENCE : Since.SILENCE));
           }
           failed = failure != null;
           askedAt = sentAt;
           busy = !waiting.isEmpty() && loop.nanoTime() - lifeAskedAt >= PERIOD_NANOS;
+          if (tellsNothing) {
+            passOn(known);
+          }
           if (busy) {
             askLife();
           }
@@ -117,6 +138,7 @@ final class Lives<T> {
         (state, failure) -> {
           busy = false;
           if (failure == null) {
+            tellsNothing = state.life().isEmpty();
             passOn(state);
           } else if (waiting.size() > MAX_WAITING) {
             passOn(CopyState.UNKNOWN);
@@ -129,7 +151,7 @@ final class Lives<T> {
     for (Answer<T> answer : waiting) {
       Since since = state.mayGoBack() ? Since.SAME_LIFE : Since.FORWARD;
       if (state.life().isEmpty()) {
-        since = !answer.unbroken ? Since.BREAK : state.mayGoBack() ? since : Since.NO_SILENCE;
+        since = state.mayGoBack() && !answer.byItself.mayHaveRestarted() ? since : answer.byItself;
       }
       judge.accept(answer.value, lived && joined ? since : Since.BREAK);
       joined = lived;

@@ -190,10 +190,9 @@ final class OrderedReads {
 
   private void take(Read read, Lives.Since since) {
     // It may have been restarted, and be replaying its history.
-    breaks += since.keepsCommits() ? 0 : 1;
-    // Two reads at one position prove nothing across a failover, however quick.
-    if (copy.readsThePast() ? since != Lives.Since.FORWARD : !since.keepsCommits()) {
-      legs.broken();
+    if (!since.keepsCommits()) {
+      breaks++;
+      legs.broken(since);
     }
     read.waiting.forEach(Runnable::run);
     legs.read(
@@ -271,7 +270,7 @@ final class OrderedReads {
         StaleLegs.Stale stale =
             new StaleLegs.Stale(
                 one.leg, one.watched.batch.since, heartbeat(rows), rows.version(), read.at);
-        legs.save(stale, lives.state());
+        legs.save(stale, lives);
         read.waiting.add(() -> legs.follow(stale));
         return;
       }

@@ -17,7 +17,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -74,10 +73,10 @@ final class PlainReader implements Reader {
       Loop loop,
       Suspects suspects,
       Sweeps sweeps,
-      Consumer<List<BalanceChange>> sink) {
+      Readers.Listener listener) {
 
     audited = Readers.watched(bank, copy.store(), area.copy()).keys().findAny().isPresent();
-    changes = new BalanceChanges(area.copy(), sweeps::changed, sink);
+    changes = new BalanceChanges(area.copy(), sweeps::changed, listener);
     this.area = area;
     this.copy = copy;
     this.loop = loop;
@@ -134,12 +133,12 @@ final class PlainReader implements Reader {
 
   private void judge(Read read, Lives.Since since) {
     Rows rows = read.rows;
-    opened &= since != Lives.Since.BREAK;
+    opened &= !since.mayHaveRestarted();
     Heartbeat shown = Heartbeat.read(rows.values(), few.length - 1);
     if (opened && since.keepsCommits()) {
       changes.unbroken(read.changes, shown);
     } else {
-      changes.broken();
+      changes.broken(since);
     }
     goneBack(rows)
         .filter(question -> since == Lives.Since.FORWARD)

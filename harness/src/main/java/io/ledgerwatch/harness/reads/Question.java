@@ -20,8 +20,10 @@ import java.util.concurrent.CompletableFuture;
  * only the store's other answers tell which it was. Questions are plain data, so any node can ask
  * one, and as often as it takes.
  */
-public sealed interface Question extends Suspicion.Stage
+public sealed interface Question extends Suspicion.OfARead
     permits HistoryQuestion,
+        ListQuestion,
+        Question.Unprovable,
         Question.NoBalance,
         Question.GoneBack,
         Question.NotFresh,
@@ -156,6 +158,28 @@ public sealed interface Question extends Suspicion.Stage
     @Override
     public CompletableFuture<Answer> ask(CopyCalls copy) {
       return CompletableFuture.completedFuture(Plain.NONE_YET);
+    }
+  }
+
+  /**
+   * The answer can clear the read and cannot prove it wrong: the copy reports no restarts, and only
+   * the reader knew whether it has answered without a break.
+   */
+  record Unprovable(Question question) implements Question {
+    @Override
+    public Row read() {
+      return question.read();
+    }
+
+    @Override
+    public CompletableFuture<Answer> ask(CopyCalls copy) {
+      return question
+          .ask(copy)
+          .thenApply(
+              answer ->
+                  answer instanceof ForTheAudit passed
+                      ? new ForTheAudit(passed.doubt().withoutProof())
+                      : answer instanceof Contradicted ? Plain.NONE_YET : answer);
     }
   }
 

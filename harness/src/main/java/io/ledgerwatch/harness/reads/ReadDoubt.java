@@ -14,10 +14,22 @@ import org.jspecify.annotations.Nullable;
  * @param receipt that of the transfer, if the reads had it and lacked a leg
  * @param usual whether a sound store gives such reads all the time, so that they bar nothing once
  *     the history to check them against is gone
+ * @param unprovable whether an unreported restart may explain them, so that they can only be
+ *     cleared
  */
 public record ReadDoubt(
-    WrongReads reads, Heartbeat since, Heartbeat until, @Nullable Slot receipt, boolean usual)
-    implements Suspicion.Stage {
+    WrongReads reads,
+    Heartbeat since,
+    Heartbeat until,
+    @Nullable Slot receipt,
+    boolean usual,
+    boolean unprovable)
+    implements Suspicion.OfARead {
+  public ReadDoubt(
+      WrongReads reads, Heartbeat since, Heartbeat until, @Nullable Slot receipt, boolean usual) {
+    this(reads, since, until, receipt, usual, false);
+  }
+
   /** A slot, and what it has {@link io.ledgerwatch.audit.Receipt#reached} with that transfer. */
   public record Slot(long key, long reached) {}
 
@@ -27,6 +39,10 @@ public record ReadDoubt(
   }
 
   ReadDoubt endingAt(Heartbeat later) {
-    return new ReadDoubt(reads, since, later, receipt, usual);
+    return new ReadDoubt(reads, since, later, receipt, usual, unprovable);
+  }
+
+  ReadDoubt withoutProof() {
+    return new ReadDoubt(reads, since, until, receipt, usual, true);
   }
 }

@@ -5,6 +5,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Watched;
+import io.ledgerwatch.audit.copy.Copies;
 import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.wire.Loop;
@@ -14,7 +15,6 @@ import io.ledgerwatch.wire.Out;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +45,29 @@ public final class Readers {
 
     /** Only the audit has the history by which these can be judged. */
     default void changed(List<BalanceChange> changes) {}
+
+    /**
+     * The copy fell silent after these provisional changes, and may have legally taken them back.
+     */
+    default void excused(List<BalanceChange> changes) {}
+
+    /** The audit must find these stretches of history as they were listed. */
+    default void listed(List<FirstLists.Listing> stretches) {}
+
+    /** Takes the open suspicions of another node's readers. */
+    default void suspected(Suspicions theirs) {}
+
+    /** How far the audit has got, as far as this node knows. */
+    default long verifiedWindow() {
+      return 0;
+    }
   }
+
+  /**
+   * A reader's beats have its reads counted, and keep the others from reading. So what looked wrong
+   * in those reads goes with them, and is on a second machine before they count.
+   */
+  record Word(List<Turn.Beat> beats, Suspicions open) {}
 
   private final RunSpec spec;
   private final List<Area> areas;
@@ -103,14 +125,8 @@ public final class Readers {
     network.serve(
         BEATS,
         (caller, body) -> {
-          Turn.Beat[] beats = body.json(Turn.Beat[].class);
-          loop.execute(
-              () ->
-                  Arrays.stream(beats)
-                      .forEach(
-                          beat ->
-                              Objects.requireNonNull(turns().get(beat.area()))
-                                  .heard(caller, beat)));
+          Word word = body.json(Word.class);
+          loop.execute(() -> hear(caller, word));
           return CompletableFuture.completedFuture(new Out());
         });
     if (areas.stream().anyMatch(this::mayRead)) {
@@ -122,7 +138,7 @@ public final class Readers {
   /** The accounts whose reads on this copy are judged by the audit. */
   public static Watched watched(Bank bank, Store store, String copy) {
     CopyKind kind = store.kind(copy);
-    return kind.oldReads() || kind.history() == CopyKind.History.NONE
+    return kind.oldReads() || !kind.atomic() || !Copies.exactPositions(store, copy)
         ? Watched.NONE
         : Watched.of(bank, store.partitions());
   }
@@ -130,6 +146,13 @@ public final class Readers {
   /** What all nodes have read in this run, as far as this one has heard. Thread-safe. */
   public Reading reading() {
     return reading;
+  }
+
+  private void hear(String node, Word word) {
+    if (!word.open.open().isEmpty()) {
+      listener.suspected(word.open);
+    }
+    word.beats.forEach(beat -> Objects.requireNonNull(turns().get(beat.area())).heard(node, beat));
   }
 
   private void tick() {
@@ -154,7 +177,7 @@ public final class Readers {
       Area area = areas.get(number);
       if (mayRead(area)) {
         BooleanSupplier feed = () -> hasFeed.test(area.copy());
-        Sweeps sweeps = new Sweeps(area, clock, loop::nanoTime, underLoad);
+        Sweeps sweeps = new Sweeps(area, book.origin(), clock, loop::nanoTime, underLoad);
         turns.put(
             number,
             new Turn(spec, area, network.self(), loop, store, feed, sweeps, book, listener));
@@ -192,7 +215,8 @@ public final class Readers {
     Map<List<Turn.Beat>, Out> bodies = new HashMap<>();
     beats.forEach(
         (node, its) -> {
-          Out body = bodies.computeIfAbsent(its, same -> new Out().json(same));
+          Out body =
+              bodies.computeIfAbsent(its, same -> new Out().json(new Word(same, book.ownOpen())));
           loop.when(network.call(node, BEATS, body, BEAT), (reply, lost) -> {});
         });
   }

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -34,6 +35,15 @@ public record Reading(List<AreaReading> areas, long judged, long owedMillis)
    * answering for most of a run, and while it gives no answers it gives no wrong ones.
    */
   private static final int OWED_PART_OF_THE_LOAD = 4;
+
+  /** For how much of the load each area must have had a reader that asked, and kept up with it. */
+  private static final double OWED_SHARE_KEPT_UP = 0.9;
+
+  /** Besides that share, for the readers to hear that load runs, and the leader to hear of them. */
+  private static final long ALLOWED_MILLIS = 5000;
+
+  /** One area in so many may be slow without lowering the load, while it passes no commit over. */
+  private static final int AREAS_FOR_A_SLOW_ONE = 20;
 
   /** What a run of this duration owes before anything is read. */
   public static Reading owedFor(Duration load) {
@@ -67,19 +77,38 @@ public record Reading(List<AreaReading> areas, long judged, long owedMillis)
 
   /** Why the reading under load is not enough yet. */
   public Optional<Reason> shortfall() {
+    long keptUp = (long) (OWED_SHARE_KEPT_UP * OWED_PART_OF_THE_LOAD * owedMillis) - ALLOWED_MILLIS;
+    return shortfall(AreaReading::loadedMillis, owedMillis, "answered reads of single rows")
+        .or(() -> shortfall(AreaReading::keptUpMillis, keptUp, "had a reader that kept up"));
+  }
+
+  private Optional<Reason> shortfall(ToLongFunction<AreaReading> millis, long owed, String what) {
     return areas.stream()
-        .filter(area -> area.loadedMillis() < owedMillis)
-        .min(Comparator.comparingLong(AreaReading::loadedMillis))
+        .filter(area -> millis.applyAsLong(area) < owed)
+        .min(Comparator.comparingLong(millis))
         .map(
             area ->
                 new Reason(
                     ReasonCode.TOO_LITTLE_READING,
                     String.format(
                         Locale.ROOT,
-                        "Under load, a partition of %s answered reads of single rows for %,d ms, and a pass needs %,d.",
+                        "Under load, a partition of %s %s for %,d ms, and a pass needs %,d.",
                         area.copy(),
-                        area.loadedMillis(),
-                        owedMillis)));
+                        what,
+                        millis.applyAsLong(area),
+                        owed)));
+  }
+
+  /** For the report, a sentence on each copy whose readers have passed commits over. */
+  public List<String> passedOver() {
+    return areas.stream()
+        .filter(area -> area.missedSteps() > 0)
+        .map(
+            area ->
+                "Readers of %s fell behind the load, so some commits were read back late or not at all. That time did not count as read, and a brief wrong read in it can have been missed."
+                    .formatted(area.copy()))
+        .distinct()
+        .toList();
   }
 
   @Override
@@ -87,9 +116,18 @@ public record Reading(List<AreaReading> areas, long judged, long owedMillis)
     return true;
   }
 
-  /** A number that grows while some reader is behind the load. */
+  /** A number that grows while readers are behind the load, unless they are a few of very many. */
   public long lateSteps() {
-    return areas.stream().mapToLong(AreaReading::lateSteps).sum();
+    return areas.stream()
+        .mapToLong(AreaReading::lateSteps)
+        .sorted()
+        .limit(areas.size() - areas.size() / AREAS_FOR_A_SLOW_ONE)
+        .sum();
+  }
+
+  /** A number that grows while any reader passes commits over. */
+  public long missedSteps() {
+    return areas.stream().mapToLong(AreaReading::missedSteps).sum();
   }
 
   /** Adds changes that the audit has judged. */

@@ -38,7 +38,7 @@ public final class Slices {
   private static final int SLOW_STEPS = 3;
 
   /** A slow step with fewer changes is the store's doing, and slices would not help. */
-  private static final int MANY_CHANGES = 4000;
+  static final int MANY_CHANGES = 4000;
 
   private final KeyRange accounts;
   private final LongSupplier nanoTime;

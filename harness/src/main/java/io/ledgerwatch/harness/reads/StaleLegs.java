@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.reads;
 
-import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Heartbeat;
@@ -41,6 +40,7 @@ final class StaleLegs {
     private long position;
     private int reads = 1;
     private boolean healed;
+    private boolean hasTokens;
     private @Nullable Suspicion saved;
 
     Stale(Leg leg, Heartbeat since, Heartbeat shown, long position, long at) {
@@ -65,16 +65,18 @@ final class StaleLegs {
   }
 
   /** Saves what the leader needs to judge the read, should this node not get to the end. */
-  void save(Stale one, CopyState before) {
-    if (Lives.goesForward(before)) {
-      Question question =
-          copy.readsThePast()
-              ? secondRead(one)
-              : new Question.NextHeartbeat(
-                  new ReadDoubt(
-                      reads(one, How.RECEIPT), one.since, one.since, one.leg.receipt, true),
-                  one.shown + BalanceChanges.HEARTBEATS_AHEAD);
-      one.saved = book.raise(copy.copy(), new Question.UnlessRestarted(before, question));
+  void save(Stale one, Lives<?> lives) {
+    Question question =
+        copy.readsThePast()
+            ? secondRead(one)
+            : new Question.NextHeartbeat(
+                new ReadDoubt(reads(one, How.RECEIPT), one.since, one.since, one.leg.receipt, true),
+                one.shown + BalanceChanges.HEARTBEATS_AHEAD);
+    one.hasTokens = Lives.goesForward(lives.state());
+    if (one.hasTokens) {
+      one.saved = book.raise(copy.copy(), new Question.UnlessRestarted(lives.state(), question));
+    } else if (lives.goesBySilence()) {
+      one.saved = book.raise(copy.copy(), new Question.Unprovable(question));
     }
   }
 
@@ -85,9 +87,11 @@ final class StaleLegs {
     }
   }
 
-  /** The copy may have taken back the commit that undid a leg. */
-  void broken() {
-    followed.forEach(this::clear);
+  /** The copy may have taken back the commit that undid a leg. A mere silence excuses none. */
+  void broken(Lives.Since since) {
+    if (since != Lives.Since.SILENCE) {
+      followed.forEach(this::clear);
+    }
     followed.clear();
   }
 
@@ -123,6 +127,10 @@ final class StaleLegs {
   }
 
   private void doubt(Stale one, Heartbeat until) {
+    if (copy.readsThePast() && !one.hasTokens) {
+      // Two reads at one position prove nothing across a failover, however quick. The leader asks.
+      return;
+    }
     if (copy.readsThePast()) {
       loop.when(
           secondRead(one).ask(copy),

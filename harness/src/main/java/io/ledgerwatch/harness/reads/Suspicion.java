@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.reads;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.Row;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,8 @@ public record Suspicion(
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "stage")
   @JsonSubTypes({
     @JsonSubTypes.Type(value = HistoryQuestion.class, name = "history"),
+    @JsonSubTypes.Type(value = ListQuestion.class, name = "list"),
+    @JsonSubTypes.Type(value = Question.Unprovable.class, name = "unprovable"),
     @JsonSubTypes.Type(value = Question.NoBalance.class, name = "no-balance"),
     @JsonSubTypes.Type(value = Question.GoneBack.class, name = "gone-back"),
     @JsonSubTypes.Type(value = Question.NotFresh.class, name = "not-fresh"),
@@ -31,14 +34,35 @@ public record Suspicion(
     @JsonSubTypes.Type(value = Question.UnlessCrashed.class, name = "unless-crashed"),
     @JsonSubTypes.Type(value = ReadDoubt.class, name = "doubt"),
     @JsonSubTypes.Type(value = Proven.class, name = "proven"),
+    @JsonSubTypes.Type(value = Lasting.class, name = "lasting"),
   })
-  public sealed interface Stage permits Question, ReadDoubt, Proven {
+  public sealed interface Stage permits OfARead, Lasting {
+    /** Why it bars a pass. */
+    String sentence(String copy);
+  }
+
+  /** A stage at which the read is known. */
+  public sealed interface OfARead extends Stage permits Question, ReadDoubt, Proven {
     /** The row that looked wrong. */
     Row read();
+
+    @Override
+    default String sentence(String copy) {
+      return "A read of %s gave %s for %s. That looked wrong, and nothing has shown that it was right."
+          .formatted(copy, Row.quote(read().got()), Keys.name(read().key()));
+    }
+  }
+
+  /** No answer of the store can clear it or prove it. */
+  record Lasting(String why) implements Stage {
+    @Override
+    public String sentence(String copy) {
+      return why;
+    }
   }
 
   /** The store has contradicted these reads, and they only have to be filed. */
-  public record Proven(WrongReads reads) implements Stage {
+  public record Proven(WrongReads reads) implements OfARead {
     @Override
     public Row read() {
       return reads.rows().get(0);

@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.WrongReads;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,21 @@ public final class SuspicionBook {
       latest = now;
     }
     save(all.merge(known.of(all.raised().keySet())));
+  }
+
+  /** Keeps suspicions of another origin, which this node has found. */
+  public synchronized void adopt(Suspicions others) {
+    save(all.merge(others));
+  }
+
+  /** What this process has raised, if any of it is open. */
+  Suspicions ownOpen() {
+    Suspicions own = all.of(Set.of(origin));
+    return own.open().isEmpty() ? Suspicions.NONE : own;
+  }
+
+  String origin() {
+    return origin;
   }
 
   /** A copy's tail token from before the reads that are under way; empty if none is known. */

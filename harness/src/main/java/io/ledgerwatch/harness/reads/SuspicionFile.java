@@ -32,8 +32,8 @@ public final class SuspicionFile {
     } catch (NoSuchFileException e) {
       return Suspicions.NONE;
     } catch (IOException | JacksonException e) {
-      LOG.debug("Cannot read {}, so only what its node has told counts: {}", file, e.getMessage());
-      return Suspicions.NONE;
+      LOG.debug("Cannot read {}: {}", file, e.getMessage());
+      return Suspicions.ofDamaged(file);
     }
   }
 

@@ -1,12 +1,11 @@
 package io.ledgerwatch.harness.reads;
 
-import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
-import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Part;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +30,18 @@ public record Suspicions(Map<String, Long> raised, List<Suspicion> open)
 
   private static final Comparator<Suspicion> FURTHER =
       Comparator.comparingLong(Suspicion::progress).thenComparing(Suspicion::toString);
+
+  /** What is left of a file in a node's data folder, if the reads in it cannot be read. */
+  public static Suspicions ofDamaged(Path file) {
+    String name = file.subpath(file.getNameCount() - 2, file.getNameCount()).toString();
+    return lasting(
+        name, "The file " + name + " cannot be read, and may have held a read that was wrong.");
+  }
+
+  /** One that nothing can settle. All of one subject count as the same. */
+  public static Suspicions lasting(String subject, String why) {
+    return NONE.with(new Suspicion(subject, 1, null, 0, new Suspicion.Lasting(why)));
+  }
 
   /** These and one more, which must be its origin's next, or a later stage of an open one. */
   public Suspicions with(Suspicion one) {
@@ -95,13 +106,8 @@ public record Suspicions(Map<String, Long> raised, List<Suspicion> open)
   }
 
   private static Reason reason(Suspicion one) {
-    Row read = one.stage().read();
     return new Reason(
         ReasonCode.UNSETTLED_READ,
-        "A read of %s gave %s for %s. That looked wrong, and nothing has shown that it was right."
-            .formatted(
-                Objects.requireNonNullElse(one.copy(), "the store"),
-                Row.quote(read.got()),
-                Keys.name(read.key())));
+        one.stage().sentence(Objects.requireNonNullElse(one.copy(), "the store")));
   }
 }

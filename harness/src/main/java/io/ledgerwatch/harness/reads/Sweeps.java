@@ -3,15 +3,29 @@ package io.ledgerwatch.harness.reads;
 import java.time.Clock;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** Adds one node's reads of an area to what it has heard of the others'. */
 final class Sweeps {
-  /** A sweep counts for the time since the last one, but for no more than a brief fault lasts. */
-  private static final long MOST_NANOS_FOR_A_SWEEP = TimeUnit.SECONDS.toNanos(1);
+  /** How long the briefest fault lasts that readers must meet. */
+  static final long BRIEF_FAULT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The counts of an {@link AreaReading}. */
+  private enum Count {
+    SWEEPS,
+    CHECKED,
+    NOT_JUDGED,
+    CHANGES,
+    LATE_STEPS,
+    LOADED_MILLIS,
+    MISSED_STEPS,
+    KEPT_UP_MILLIS
+  }
+
+  private final String origin;
   private final Clock clock;
   private final LongSupplier nanoTime;
   private final BooleanSupplier underLoad;
@@ -22,15 +36,21 @@ final class Sweeps {
 
   private AreaReading known;
   private long sweptAt;
+  private long askedAt;
+  private long changes;
+  private int missedInARow;
   private boolean hasRead;
   private boolean askedHere;
 
-  Sweeps(Area area, Clock clock, LongSupplier nanoTime, BooleanSupplier underLoad) {
+  /** {@code process} must differ between all nodes, and between the processes of one. */
+  Sweeps(Area area, String process, Clock clock, LongSupplier nanoTime, BooleanSupplier underLoad) {
     this.nanoTime = nanoTime;
     this.underLoad = underLoad;
     this.clock = clock;
+    origin = process + " " + area.copy();
     partitions = area.partitions().size();
     known = AreaReading.none(area.copy());
+    askedAt = nanoTime.getAsLong();
   }
 
   /** Notes that it is this node's turn from now on. */
@@ -38,33 +58,66 @@ final class Sweeps {
     sweptAt = nanoTime.getAsLong();
   }
 
+  /** Notes that it is another node's turn, which counts the time itself. */
+  void giveWay(boolean itIsBehind) {
+    askedAt = nanoTime.getAsLong();
+    missedInARow = itIsBehind ? 1 : 0;
+  }
+
+  /** Whether the last step passed commits over. */
+  boolean isBehind() {
+    return missedInARow > 0;
+  }
+
   /** Notes that a partition has answered, and that this many of its rows were judged. */
   void read(int partition, int rows) {
     hasRead = true;
     answered.set(partition);
-    boolean whole = answered.cardinality() == partitions;
-    if (whole) {
-      answered.clear();
+    if (answered.cardinality() < partitions) {
+      add(Map.of(Count.CHECKED, (long) rows));
+      return;
     }
-    add(whole, rows, 0, 0, 0);
+    answered.clear();
+    add(
+        Map.of(
+            Count.CHECKED, (long) rows, Count.SWEEPS, 1L, Count.LOADED_MILLIS, takeLoadedMillis()));
   }
 
+  /** Is called many times a second while this node asks, whether or not the copy answers. */
   void asked() {
+    long now = nanoTime.getAsLong();
+    boolean loaded = underLoad.getAsBoolean();
+    boolean keptUp = loaded && !isBehind() && now - askedAt < BRIEF_FAULT_NANOS;
+    long millis = TimeUnit.NANOSECONDS.toMillis(now - askedAt);
+    askedAt += TimeUnit.MILLISECONDS.toNanos(millis);
     askedHere = true;
-    sweptAt = underLoad.getAsBoolean() ? sweptAt : nanoTime.getAsLong();
-    add(false, 0, 0, 0, 0);
+    sweptAt = loaded ? sweptAt : now;
+    add(Map.of(Count.KEPT_UP_MILLIS, keptUp ? millis : 0));
   }
 
   void notJudged() {
-    add(false, 0, 1, 0, 0);
+    add(Map.of(Count.NOT_JUDGED, 1L));
   }
 
-  void changed() {
-    add(false, 0, 0, 1, 0);
+  /** Counts a change of a balance, so that one that is never judged shows in the report. */
+  BalanceChange.Serial changed() {
+    add(Map.of(Count.CHANGES, 1L));
+    return new BalanceChange.Serial(origin, ++changes);
   }
 
   void late() {
-    add(false, 0, 0, 0, 1);
+    add(Map.of(Count.LATE_STEPS, 1L));
+  }
+
+  /**
+   * Takes a step through history, in which the load may have made the reader pass commits over. One
+   * such step is usual when a reader takes over, or a copy catches up.
+   */
+  void stepped(boolean missed) {
+    missedInARow = missed ? missedInARow + 1 : 0;
+    if (missedInARow > 1) {
+      add(Map.of(Count.MISSED_STEPS, 1L));
+    }
   }
 
   void learn(AreaReading other) {
@@ -86,28 +139,32 @@ final class Sweeps {
     return had;
   }
 
-  private void add(boolean sweep, int rows, int notJudged, int changes, int lateSteps) {
+  private void add(Map<Count, Long> more) {
     long now = clock.millis();
+    boolean swept = more.containsKey(Count.SWEEPS) && !isBehind() && now > 0;
     learn(
         new AreaReading(
             known.copy(),
-            sweep && now > 0 ? List.of(new AreaReading.Stretch(now, now, 0)) : List.of(),
+            swept ? List.of(new AreaReading.Stretch(now, now, 0)) : List.of(),
             0,
             // It moves even if an earlier reader's clock was ahead, as the leader's sign of life.
             now < known.askedAt() ? known.askedAt() + 1 : now,
-            known.sweeps() + (sweep ? 1 : 0),
-            known.checked() + rows,
-            known.notJudged() + notJudged,
-            known.changes() + changes,
-            known.lateSteps() + lateSteps,
-            known.loadedMillis() + (sweep ? takeLoadedMillis() : 0)));
+            known.sweeps() + more.getOrDefault(Count.SWEEPS, 0L),
+            known.checked() + more.getOrDefault(Count.CHECKED, 0L),
+            known.notJudged() + more.getOrDefault(Count.NOT_JUDGED, 0L),
+            known.changes() + more.getOrDefault(Count.CHANGES, 0L),
+            known.lateSteps() + more.getOrDefault(Count.LATE_STEPS, 0L),
+            known.loadedMillis() + more.getOrDefault(Count.LOADED_MILLIS, 0L),
+            known.missedSteps() + more.getOrDefault(Count.MISSED_STEPS, 0L),
+            known.keptUpMillis() + more.getOrDefault(Count.KEPT_UP_MILLIS, 0L)));
   }
 
+  /** A sweep counts for the time since the last one, but for no more than a brief fault lasts. */
   private long takeLoadedMillis() {
     long since = nanoTime.getAsLong() - sweptAt;
     sweptAt += since;
     return underLoad.getAsBoolean()
-        ? TimeUnit.NANOSECONDS.toMillis(Math.min(since, MOST_NANOS_FOR_A_SWEEP))
+        ? TimeUnit.NANOSECONDS.toMillis(Math.min(since, BRIEF_FAULT_NANOS))
         : 0;
   }
 }

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.mockito.ArgumentMatchers.any;
 import static org.mockito.Mockito.doAnswer;
 import static org.mockito.Mockito.mock;
+import static org.mockito.Mockito.never;
 import static org.mockito.Mockito.verify;
 import static org.mockito.Mockito.when;
 
 import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.Transfer;
@@ -18,6 +18,7 @@ import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.log.writer.Courier;
 import io.ledgerwatch.harness.reads.BalanceChange;
+import io.ledgerwatch.harness.reads.SeenChanges;
 import io.ledgerwatch.harness.sim.SimChanges;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
@@ -102,11 +103,28 @@ class HearingTest {
 
   @Test
   void theChangesOfBalancesThatANodeHadReadGoToTheAudit() {
-    changes.append(
-        List.of(new BalanceChange("a", 1, 5, 6, 0, Heartbeat.NONE, Heartbeat.NONE, null)));
+    changes.append(List.of(SeenChanges.in(1, null)));
 
     speakFor(Facts.NONE, WORKER);
 
+    verify(observer).handIn(changes.load());
+  }
+
+  @Test
+  void soDoThoseThatItGoesOnReadingWhileItIsCutOff() {
+    changes.append(List.of(SeenChanges.in(1, null)));
+    speakFor(Facts.NONE, WORKER);
+    List<BalanceChange> later = List.of(SeenChanges.in(2, null));
+    changes.append(later);
+
+    speakFor(Facts.NONE, WORKER);
+    verify(observer, never()).handIn(later);
+    world.run(Duration.ofSeconds(1));
+    speakFor(Facts.NONE, WORKER);
+    verify(observer).handIn(later);
+
+    speakFor(Facts.NONE);
+    speakFor(Facts.NONE, WORKER);
     verify(observer).handIn(changes.load());
   }
 

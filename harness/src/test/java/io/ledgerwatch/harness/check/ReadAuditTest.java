@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.capture.Watched;
 import io.ledgerwatch.harness.reads.BalanceChange;
+import io.ledgerwatch.harness.reads.JudgedChanges;
 import io.ledgerwatch.harness.reads.Question;
 import io.ledgerwatch.harness.reads.ReadDoubt;
+import io.ledgerwatch.harness.reads.SeenChanges;
 import io.ledgerwatch.harness.reads.Suspicion;
 import java.util.List;
 import java.util.Set;
@@ -14,9 +16,10 @@ import org.junit.jupiter.api.Test;
 
 /** Account 7 goes from 100 to 103 in window 5. Window 8 is verified before heartbeat 11. */
 class ReadAuditTest {
-  private final ReadAudit audit = new ReadAudit(1, "follower"::equals);
+  private final ReadAudit audit = new ReadAudit(1, LastBalances.NONE, "follower"::equals);
 
   private int judged;
+  private long serials;
 
   ReadAuditTest() {
     for (long window = 2; window <= 20; window++) {
@@ -37,7 +40,7 @@ class ReadAuditTest {
   @Test
   void aBalanceThatHistoryLacksIsSuspectedOnceAndBeforeItIsVerified() {
     List<BalanceChange> changes = List.of(change("primary", 100, 42, 4, heartbeat(7)));
-    audit.add(changes);
+    audit.add(changes, JudgedChanges.NONE);
     assertThat(audit.judge(1).suspicions())
         .singleElement()
         .satisfies(
@@ -45,7 +48,7 @@ class ReadAuditTest {
                 assertThat(((ReadDoubt) found.stage()).reads().summary())
                     .contains("primary", "\"42\""));
 
-    audit.add(changes);
+    audit.add(changes, JudgedChanges.NONE);
     assertThat(audit.judge(8).suspicions()).isEmpty();
   }
 
@@ -57,7 +60,7 @@ class ReadAuditTest {
     }
     audit.judge(295);
 
-    audit.add(List.of(change("primary", 100, 42, 300, heartbeat(302))));
+    audit.add(List.of(change("primary", 100, 42, 300, heartbeat(302))), JudgedChanges.NONE);
 
     assertThat(audit.judge(295).suspicions())
         .singleElement()
@@ -72,10 +75,10 @@ class ReadAuditTest {
   }
 
   @Test
-  void nothingIsJudgedOnADroppedBranchInAGapOrBeforeThisLeader() {
+  void nothingIsJudgedOnADroppedBranchOrInAGap() {
     assertThat(judge(change("primary", 103, 42, 11, new Heartbeat(13, 999, 129)))).isEmpty();
     assertThat(judge(change("follower", 103, 42, 16, heartbeat(18)))).isEmpty();
-    assertThat(judge(change("primary", 100, 42, 0, heartbeat(3)))).isEmpty();
+
     assertThat(judged).isZero();
   }
 
@@ -87,15 +90,14 @@ class ReadAuditTest {
   }
 
   private List<Suspicion> judge(BalanceChange change) {
-    audit.add(List.of(change));
+    audit.add(List.of(change), JudgedChanges.NONE);
     ReadAudit.Judged result = audit.judge(20);
     judged += result.changes();
     return result.suspicions();
   }
 
-  private static BalanceChange change(
-      String copy, long from, long to, long since, Heartbeat until) {
-    return new BalanceChange(copy, 7, from, to, 0, heartbeat(since), until, null);
+  private BalanceChange change(String copy, long from, long to, long since, Heartbeat until) {
+    return SeenChanges.of(++serials, copy, from, to, heartbeat(since), until, null);
   }
 
   private static Heartbeat heartbeat(long ordinal) {

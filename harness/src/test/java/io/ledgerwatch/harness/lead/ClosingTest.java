@@ -27,6 +27,7 @@ import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.HistoryCoverage;
+import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.reads.Question;
 import io.ledgerwatch.harness.reads.Suspicion;
 import io.ledgerwatch.harness.reads.Suspicions;
@@ -36,6 +37,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -129,6 +131,7 @@ class ClosingTest {
     assertThat(ending).isEqualTo(Close.PASS);
     assertThat(snapshots).hasSize(1);
     assertThat(closing.logIsFinal()).isTrue();
+    assertThat(close.keeper.facts().skipped()).isEmpty();
   }
 
   @Test
@@ -372,5 +375,20 @@ class ClosingTest {
 
     assertGivesUp(AT_ONCE);
     assertThat(close.keeper.facts().skipped()).isEmpty();
+  }
+
+  @Test
+  void aPassNamesTheNodesForWhichNobodySpokeAtTheClose() {
+    close.lastWord = new CompletableFuture<>();
+    close.answered = Set.of("log-1");
+    close.keeper.learn(Witnesses.testified("log-2"));
+
+    run(30);
+
+    assertThat(ending).isEqualTo(Close.PASS);
+    assertThat(close.keeper.facts().skipped())
+        .singleElement()
+        .asString()
+        .startsWith("Nobody spoke for auditor-2, log-3 at the close.");
   }
 }

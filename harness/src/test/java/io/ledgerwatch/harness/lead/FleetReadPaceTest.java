@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.harness.reads.AreaReading;
 import io.ledgerwatch.harness.reads.Reading;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,9 +12,6 @@ import org.junit.jupiter.api.Test;
 
 class FleetReadPaceTest {
   @Test
-  @KnownIssue(
-      value = "one slow reader lowers a whole fleet's load",
-      failsWith = "the load allowed]\\s+Expecting 700000\\.0 to be infinite")
   void oneSlowReaderOfAHundredLowersNothing() {
     CommitCurve commits = new CommitCurve(Duration.ofMinutes(1));
     ReadPace pace = new ReadPace(commits);
@@ -25,13 +21,13 @@ class FleetReadPaceTest {
       long now = Duration.ofSeconds(second).toNanos();
       commits.add(now, 1_000_000L * second);
       areas.set(0, late(second));
-      pace.see(now, new Reading(areas, 0, 0).lateSteps(), true);
+      pace.see(now, new Reading(areas, 0, 0).lateSteps(), 0, true);
 
       assertThat(pace.allowed()).as("the load allowed").isInfinite();
     }
   }
 
   private static AreaReading late(long steps) {
-    return new AreaReading("primary", List.of(), 0, 0, 0, 0, 0, 0, steps, 0);
+    return new AreaReading("primary", List.of(), 0, 0, 0, 0, 0, 0, steps, 0, 0, 0);
   }
 }

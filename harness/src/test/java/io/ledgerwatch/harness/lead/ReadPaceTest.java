@@ -19,6 +19,7 @@ class ReadPaceTest {
   private long millis;
   private double committed;
   private long lateSteps;
+  private boolean passesOver;
   private long behindMillis;
   private long longestBehindMillis;
 
@@ -39,6 +40,17 @@ class ReadPaceTest {
     run(20, STORE_RATE, true);
 
     assertThat(run(300, 0, true)).isGreaterThan(0.95 * STORE_RATE);
+  }
+
+  @Test
+  void readersThatPassCommitsOverAtHalfTheLoadGetLessStill() {
+    run(20, STORE_RATE, true);
+    passesOver = true;
+    run(20, 6000, true);
+
+    assertThat(run(300, 6000, true)).isBetween(4000.0, 6000.0);
+    run(60, STORE_RATE, true);
+    assertThat(run(10, STORE_RATE, true)).as("once they keep up").isGreaterThan(0.99 * STORE_RATE);
   }
 
   @Test
@@ -68,7 +80,7 @@ class ReadPaceTest {
       long nanos = millis * 1_000_000;
       Stage history = new Stage("history", false, nanos, 0, 0, false);
       throttle.see(nanos, Math.round(committed), List.of(history), TICK_MILLIS);
-      throttle.seeReaders(nanos, lateSteps, maySpare);
+      throttle.seeReaders(nanos, lateSteps, passesOver ? lateSteps : 0, maySpare);
     }
     return (committed - before) / seconds;
   }

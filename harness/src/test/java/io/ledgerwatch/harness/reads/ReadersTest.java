@@ -27,7 +27,6 @@ import io.ledgerwatch.harness.reads.MisreadStore.Misread;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -59,6 +58,7 @@ class ReadersTest {
   private final List<TransferId> takenBack = new ArrayList<>();
   private final Map<String, Readers> readers = new HashMap<>();
   private final Map<String, Suspicions> books = new HashMap<>();
+  private final Map<String, Suspicions> toldByOthers = new HashMap<>();
   private RunSpec spec = Specs.of(BANK, 1, 500, 1, 1, 3);
   private World world;
   private MisreadStore store;
@@ -110,6 +110,11 @@ class ReadersTest {
               @Override
               public void takenBack(TransferId transfer) {
                 takenBack.add(transfer);
+              }
+
+              @Override
+              public void suspected(Suspicions theirs) {
+                toldByOthers.put(name, theirs);
               }
             }));
   }
@@ -481,27 +486,58 @@ class ReadersTest {
   }
 
   @Test
-  @KnownIssue(
-      value =
-          "a wrong read of a second is missed if every reader of its copy stands still meanwhile",
-      failsWith = "the hidden commit")
-  void aHiddenCommitIsCaughtThoughAllReadersStandStill() {
+  void theTimeInWhichAllReadersStandStillIsStillOwed() {
     start(1, CopyKind.MEMBER, false);
-    for (String name : NODES) {
-      world.node(name).pause();
-      world.after(1100 * World.MILLISECOND, world.node(name)::resume);
+    world.node("load").kill();
+    for (int stall = 0; stall < 8; stall++) {
+      for (String name : NODES) {
+        world.node(name).pause();
+        world.after(1100 * World.MILLISECOND, world.node(name)::resume);
+      }
+      run(2400);
     }
+    Reading owed = Reading.owedFor(Duration.ofSeconds(20));
+    assertThat(facts.merge(owed).shortfall()).isPresent();
 
-    strike("hidden", 2, 1000);
-
-    assertThat(found).as("the hidden commit").isNotEmpty();
+    run(4000);
+    assertThat(facts.merge(owed).shortfall()).isEmpty();
   }
 
   @Test
-  @KnownIssue(
-      value = "a list with half a transfer is asked for again only once",
-      failsWith = "the first list")
+  void theTimeInWhichCommitsArePassedOverDoesNotCountAndIsReported() {
+    start(1, CopyKind.MEMBER, false);
+    store.slowness = Duration.ofMillis(600);
+    run(4000);
+    assertThat(facts.passedOver()).as("where only the store is slow").isEmpty();
+    assertThat(facts.areas()).allMatch(area -> area.keptUpMillis() > 4000);
+
+    world.start("more load").every(Duration.ofMillis(20), () -> transfer(30));
+    run(4000);
+    Reading before = facts;
+    run(4000);
+
+    assertThat(facts.passedOver()).hasSize(2);
+    assertThat(facts.missedSteps()).isGreaterThan(before.missedSteps());
+    assertThat(facts.areas().get(0).keptUpMillis()).isEqualTo(before.areas().get(0).keptUpMillis());
+    assertThat(facts.counts(Instant.EPOCH).longestUnreadMillis()).isGreaterThan(4000);
+  }
+
+  @Test
+  void anotherNodeKnowsOfASuspicionBeforeItCountsThatRead() {
+    start(1, CopyKind.MEMBER, false);
+    store.misread = (copy, key, asked) -> copy.equals("primary") ? asked : 0;
+
+    run(200);
+
+    assertThat(toldByOthers).containsKey("auditor-1");
+    assertThat(toldByOthers.get("auditor-1").open())
+        .extracting(Suspicion::copy)
+        .containsOnly("replica-1");
+  }
+
+  @Test
   void aChangeThatOneListLeavesOutIsCaughtThoughTheSecondListFails() {
+    sharded = false;
     start(1, CopyKind.MEMBER, false);
     store.changesToLeaveOut = 1;
     world.runUntil(() -> store.changesToLeaveOut <= 0, Duration.ofSeconds(1));
@@ -513,12 +549,10 @@ class ReadersTest {
     assertThat(books.values().stream().flatMap(book -> book.open().stream()))
         .as("the first list")
         .isNotEmpty();
+    assertThat(found).singleElement().matches(one -> one.rows().get(0).how() == How.SECOND_LIST);
   }
 
   @Test
-  @KnownIssue(
-      value = "if a copy cannot report restarts, its answers wait in memory to be judged",
-      failsWith = "the missing account")
   void aMissingAccountOutlivesItsReaderThoughTheCopyCannotReportRestarts() {
     startIdle(CopyState.UNKNOWN);
     store.misread =

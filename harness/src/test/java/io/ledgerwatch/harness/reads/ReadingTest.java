@@ -20,12 +20,24 @@ import org.junit.jupiter.api.Test;
 
 class ReadingTest {
   private static AreaReading swept(String copy, long loadedMillis, long... times) {
-    AreaReading area = new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0, loadedMillis);
+    AreaReading area =
+        new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0, loadedMillis, 0, 60_000);
     for (long at : times) {
       area =
           area.merge(
               new AreaReading(
-                  copy, List.of(new AreaReading.Stretch(at, at, 0)), 0, at, 0, 0, 0, 0, 0, 0));
+                  copy,
+                  List.of(new AreaReading.Stretch(at, at, 0)),
+                  0,
+                  at,
+                  0,
+                  0,
+                  0,
+                  0,
+                  0,
+                  0,
+                  0,
+                  0));
     }
     return area;
   }
@@ -76,7 +88,7 @@ class ReadingTest {
   @Test
   void theTimeBeforeTheFirstSweepAndAfterTheLastCounts() {
     assertThat(swept("a", 0, 900, 940).longestUnreadMillis(200)).isEqualTo(700);
-    AreaReading asking = new AreaReading("a", List.of(), 0, 3000, 0, 0, 0, 0, 0, 0);
+    AreaReading asking = new AreaReading("a", List.of(), 0, 3000, 0, 0, 0, 0, 0, 0, 0, 0);
     assertThat(swept("a", 0, 900, 940).merge(asking).longestUnreadMillis(200)).isEqualTo(2060);
   }
 
@@ -108,8 +120,37 @@ class ReadingTest {
   @Test
   void aChangeThatWasNoticedAndNeverJudgedIsCountedWhereverItWasDropped() {
     Reading reading =
-        new Reading(List.of(new AreaReading("a", List.of(), 0, 0, 0, 0, 2, 10, 0, 0)), 0, 0);
+        new Reading(List.of(new AreaReading("a", List.of(), 0, 0, 0, 0, 2, 10, 0, 0, 0, 0)), 0, 0);
     assertThat(reading.merge(reading.judging(7)).counts(Instant.EPOCH).notJudged())
         .isEqualTo(2 + 3);
+  }
+
+  @Test
+  void aPassNeedsReadersThatKeptUpWithNineTenthsOfThePlannedLoad() {
+    assertThat(doubts(60_000, behind(0, 0, 49_000))).isEmpty();
+    assertThat(doubts(60_000, swept("b", 60_000), behind(0, 0, 48_999)))
+        .extracting(Reason::text)
+        .containsExactly(
+            "Under load, a partition of a had a reader that kept up for 48,999 ms, and a pass needs 49,000.");
+  }
+
+  @Test
+  void aReaderThatPassesCommitsOverIsHeardAndNamedHoweverManyOthersThereAre() {
+    List<AreaReading> areas = new ArrayList<>(Collections.nCopies(99, swept("b", 0)));
+    areas.add(behind(7, 3, 0));
+    Reading fleet = new Reading(areas, 0, 0);
+
+    assertThat(fleet.lateSteps()).isZero();
+    assertThat(fleet.missedSteps()).isEqualTo(3);
+    assertThat(fleet.passedOver())
+        .singleElement()
+        .asString()
+        .startsWith("Readers of a fell behind");
+    assertThat(new Reading(areas.subList(90, 100), 0, 0).lateSteps()).isEqualTo(7);
+  }
+
+  private static AreaReading behind(long lateSteps, long missedSteps, long keptUpMillis) {
+    return new AreaReading(
+        "a", List.of(), 0, 0, 0, 0, 0, 0, lateSteps, 60_000, missedSteps, keptUpMillis);
   }
 }

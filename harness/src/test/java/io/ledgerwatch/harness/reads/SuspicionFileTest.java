@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.harness.facts.Facts;
-import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,9 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SuspicionFileTest {
   @Test
-  @KnownIssue(
-      value = "a file of suspicions that cannot be read counts as empty",
-      failsWith = "after the damage]\\s+Expecting actual not to be empty")
   void aFileThatIsCutShortStillBarsAPass(@TempDir Path folder) throws IOException {
     SuspicionFile file = new SuspicionFile(folder);
     WrongReads.Row read = new WrongReads.Row(WrongReads.How.HISTORY, 1, 5, "1", "2");

@@ -1,9 +1,12 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Promise;
+import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
@@ -18,6 +21,7 @@ import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,20 +41,32 @@ import java.util.stream.Stream;
 final class WrongAnswerSchedule extends RunSchedule {
   private static final long FOR_GOOD = Duration.ofHours(1).toNanos();
 
-  /** What a copy can give besides its present rows. */
+  /** What a copy can give besides its present rows, and whether it can tell of its restarts. */
   enum Past {
     HISTORY_AND_OLD_READS,
     HISTORY_ONLY,
-    OLD_READS_ONLY
+    OLD_READS_ONLY,
+    HISTORY_WITHOUT_RESTARTS,
+    OLD_READS_WITHOUT_RESTARTS,
+    BORROWED_HISTORY;
+
+    boolean reportsRestarts() {
+      return this != HISTORY_WITHOUT_RESTARTS && this != OLD_READS_WITHOUT_RESTARTS;
+    }
+
+    static Past[] withLessThanBoth() {
+      return EnumSet.complementOf(EnumSet.of(HISTORY_AND_OLD_READS)).toArray(Past[]::new);
+    }
   }
 
   /** Each is for one kind of reader, on the kinds of copy that have it. */
   enum Lie {
     BALANCE_TO_AN_AUDITOR(Past.values()),
     NO_ACCOUNT_TO_AN_AUDITOR(Past.values()),
-    OLD_HEARTBEAT_TO_AN_AUDITOR(Past.HISTORY_ONLY, Past.OLD_READS_ONLY),
-    NO_RECEIPT_TO_A_WORKER(Past.HISTORY_ONLY, Past.OLD_READS_ONLY),
-    NO_LEG_TO_A_WORKER(Past.HISTORY_ONLY, Past.OLD_READS_ONLY),
+    OLD_HEARTBEAT_TO_AN_AUDITOR(Past.HISTORY_ONLY, Past.OLD_READS_ONLY, Past.BORROWED_HISTORY),
+    NO_RECEIPT_TO_A_WORKER(Past.withLessThanBoth()),
+    NO_LEG_TO_A_WORKER(Past.withLessThanBoth()),
+    NO_LEG_IN_A_LIST(Past.HISTORY_AND_OLD_READS),
     NO_RECEIPT_IN_A_FRESH_READ(Past.values()),
     NO_ACCOUNT_BEFORE_A_TRANSFER(Past.values()),
     MORE_THAN_THE_BANK_BEFORE_A_TRANSFER(Past.values());
@@ -64,7 +80,8 @@ final class WrongAnswerSchedule extends RunSchedule {
   }
 
   private final Lie lie;
-  private final String liar = oneOf(List.of("primary", "replica-1", "follower"));
+  private final Past past;
+  private String liar = oneOf(List.of("primary", "replica-1", "follower"));
 
   /** How often each worker has been shown each receipt. */
   private final Map<String, Integer> shown = new HashMap<>();
@@ -83,9 +100,15 @@ final class WrongAnswerSchedule extends RunSchedule {
     troubled = false;
     reading = true;
     modes.removeAll(List.of(Mode.NO_HISTORY, Mode.NO_OLD_READS, Mode.STALE_READS));
-    if (past != Past.HISTORY_AND_OLD_READS) {
-      modes.add(past == Past.HISTORY_ONLY ? Mode.NO_OLD_READS : Mode.NO_HISTORY);
-    }
+    this.past = past;
+    modes.addAll(
+        switch (past) {
+          case HISTORY_AND_OLD_READS -> List.<Mode>of();
+          case HISTORY_ONLY, HISTORY_WITHOUT_RESTARTS -> List.of(Mode.NO_OLD_READS);
+          case OLD_READS_ONLY, OLD_READS_WITHOUT_RESTARTS -> List.of(Mode.NO_HISTORY);
+          case BORROWED_HISTORY -> List.of(Mode.DOWNSTREAM, Mode.BORROWED);
+        });
+    liar = past == Past.BORROWED_HISTORY ? "follower" : liar;
   }
 
   @Override
@@ -157,6 +180,26 @@ final class WrongAnswerSchedule extends RunSchedule {
       }
 
       @Override
+      public CompletableFuture<CopyState> state(String copy) {
+        return super.state(copy)
+            .thenApply(state -> past.reportsRestarts() ? state : lifeless(state));
+      }
+
+      @Override
+      public Optional<RowHistory> history() {
+        return super.history()
+            .map(
+                inner ->
+                    (copy, range, after, through, pages) ->
+                        inner.changes(
+                            copy,
+                            range,
+                            after,
+                            through,
+                            isAimedAt(copy) ? page -> pages.accept(spoil(node, page)) : pages));
+      }
+
+      @Override
       public Optional<Snapshots> snapshots() {
         return super.snapshots()
             .map(inner -> copy -> inner.open(copy).thenApply(it -> new Spoiled(node, copy, it)));
@@ -164,13 +207,40 @@ final class WrongAnswerSchedule extends RunSchedule {
     };
   }
 
-  /** The audit reads the same rows as the readers do, so only the caller tells them apart. */
   private boolean isAimedAt(String copy) {
-    return armed
-        && !told
-        && copy.equals(liar)
-        && StackWalker.getInstance()
-            .walk(frames -> frames.anyMatch(one -> one.getClassName().endsWith(".CopyCalls")));
+    return armed && !told && copy.equals(liar) && isAReaderCalling();
+  }
+
+  /** The audit reads the same rows as the readers do, so only the caller tells them apart. */
+  static boolean isAReaderCalling() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(one -> one.getClassName().endsWith(".CopyCalls")));
+  }
+
+  private static CopyState lifeless(CopyState state) {
+    return new CopyState(
+        "",
+        state.tail(),
+        state.history(),
+        state.historyStart(),
+        state.mayGoBack(),
+        state.breaks(),
+        state.historyBegan());
+  }
+
+  private Changes spoil(SimNode node, Changes right) {
+    if (lie != Lie.NO_LEG_IN_A_LIST) {
+      return right;
+    }
+    Changes rest = new Changes(right.size());
+    for (int i = 0; i < right.size(); i++) {
+      if (!told && Text.isAccount(right.keys().get(i))) {
+        strike(node);
+      } else {
+        rest.add(right, i);
+      }
+    }
+    return rest;
   }
 
   private Rows spoil(SimNode node, Rows right) {

@@ -1,0 +1,94 @@
+package io.ledgerwatch.harness.sim;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.RowHistory;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.harness.sim.store.Mode;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A member's history lacks a transfer, or one leg, for every reader. The audit is given all of it.
+ */
+class MendedPastSimulationTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theRunCannotPass(boolean wholeTransfer) {
+    Schedules.requireAllHold(4, seed -> new MendedPast(seed, wholeTransfer));
+  }
+
+  private static final class MendedPast extends RunSchedule {
+    private final boolean wholeTransfer;
+    private boolean armed;
+    private long position;
+    private long account;
+
+    MendedPast(long seed, boolean wholeTransfer) {
+      super(seed, false, drawn -> Specs.of(new Bank(seed, 3000, 3_000_000, 0, 5), 2, 14, 2, 1, 3));
+      this.wholeTransfer = wholeTransfer;
+      troubled = false;
+      reading = true;
+      modes.retainAll(List.of(Mode.OWN_POSITIONS, Mode.TIMESTAMPS, Mode.DOWNSTREAM));
+    }
+
+    @Override
+    void plan() {
+      underLoad(2000, Specs.LOAD.toMillis() - 2000, () -> armed = true);
+    }
+
+    @Override
+    void judge(RunState report) {
+      require(
+          report.ending().reasons().stream()
+              .anyMatch(why -> why.text().startsWith("replica-1 first listed other changes")),
+          Broken.Invariant.PASS_EARNED,
+          "the past has changed",
+          report);
+    }
+
+    @Override
+    Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public Optional<RowHistory> history() {
+          return super.history()
+              .map(
+                  inner ->
+                      (copy, range, after, through, pages) ->
+                          inner.changes(
+                              copy,
+                              range,
+                              after,
+                              through,
+                              armed
+                                      && copy.equals("replica-1")
+                                      && WrongAnswerSchedule.isAReaderCalling()
+                                  ? page -> pages.accept(spoil(page))
+                                  : pages));
+        }
+      };
+    }
+
+    private Changes spoil(Changes right) {
+      for (int i = 0; position == 0 && i < right.size(); i++) {
+        account = right.keys().get(i);
+        position = Text.isAccount(account) ? right.versions().get(i) : 0;
+      }
+      Changes rest = new Changes(right.size());
+      IntStream.range(0, right.size())
+          .filter(
+              i ->
+                  right.versions().get(i) != position
+                      || !(wholeTransfer || right.keys().get(i) == account))
+          .forEach(i -> rest.add(right, i));
+      return rest;
+    }
+  }
+}
