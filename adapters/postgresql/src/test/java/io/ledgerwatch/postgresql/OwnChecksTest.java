@@ -119,6 +119,10 @@ class OwnChecksTest extends OnASharedServer {
             "select count(*), exists (select from pg_stat_replication where state > '') from hidden");
     CheckQuery resets = query("select pg_stat_reset()");
     ADAPTER.claim(admins, TestCluster.NEEDS);
+    try (Store withNoChecks = ADAPTER.open(admins)) {
+      var total = withNoChecks.ownTotals().get(0).query().ask(new CompletableFuture<>());
+      assertThat(total.join().accounts()).isZero();
+    }
 
     ADAPTER.prepareCheck(admins, reads);
     assertThatThrownBy(() -> ADAPTER.prepareCheck(admins, resets))

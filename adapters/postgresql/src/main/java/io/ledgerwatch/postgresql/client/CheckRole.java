@@ -25,10 +25,14 @@ record CheckRole(SchemaNames layout) {
     }
   }
 
-  /** Takes it on for the rest of the transaction or savepoint, and says whether that was needed. */
+  /**
+   * Takes it on for the rest of the transaction or savepoint, and says whether it did. A plan with
+   * no checks has no such role, and nor has a follower. Only the run's own queries come there.
+   */
   boolean assume(Connection connection) throws SQLException {
-    return Sql.text(connection, "SELECT set_config('role', ?, true)" + IS_NEEDED, role().name())
-        .isPresent();
+    return role().exists(connection)
+        && Sql.text(connection, "SELECT set_config('role', ?, true)" + IS_NEEDED, role().name())
+            .isPresent();
   }
 
   MadeRole role() {
