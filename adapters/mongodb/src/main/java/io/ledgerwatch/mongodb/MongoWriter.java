@@ -37,6 +37,7 @@ final class MongoWriter implements Writer {
   private final List<Client> members;
   private final MongoOptions options;
   private final Style style;
+  private final AbandonedSessions abandoned;
 
   /**
    * {@code members} of the set or, behind routers, the shards that are asked for exact versions.
@@ -46,6 +47,7 @@ final class MongoWriter implements Writer {
     this.members = members;
     this.options = options;
     this.style = style;
+    abandoned = new AbandonedSessions(primary);
   }
 
   @Override
@@ -82,7 +84,7 @@ final class MongoWriter implements Writer {
         writes.stream().filter(i -> Keys.table(batch.keys().get(i)) == Keys.ACCOUNTS).toList();
     // Only the default level can make the collection again, for a heartbeat after it was lost.
     Optional<String> level = accounts.isEmpty() ? Optional.empty() : options.transactionReads();
-    try (Transaction open = new Transaction(primary, level)) {
+    try (Transaction open = new Transaction(primary, abandoned, level)) {
       List<Integer> reread = style == Style.READ_WRITE ? accounts : List.of();
       Map<String, byte[]> balances =
           reread.isEmpty()
@@ -131,6 +133,7 @@ final class MongoWriter implements Writer {
 
   @Override
   public void close() {
+    abandoned.close();
     primary.close();
     members.forEach(Client::close);
   }

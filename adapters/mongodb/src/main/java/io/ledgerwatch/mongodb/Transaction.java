@@ -20,12 +20,15 @@ final class Transaction implements AutoCloseable {
   private static final int NO_SUCH_TRANSACTION = 251;
 
   private final Client primary;
+  private final AbandonedSessions abandoned;
   private final Optional<String> readConcern;
   private final ClientSession session;
   private final BsonInt64 number;
   private boolean started;
+  private boolean unanswered;
 
-  Transaction(Client primary, Optional<String> readConcern) {
+  Transaction(Client primary, AbandonedSessions abandoned, Optional<String> readConcern) {
+    this.abandoned = abandoned;
     this.primary = primary;
     this.readConcern = readConcern;
     session = primary.session();
@@ -100,10 +103,14 @@ final class Transaction implements AutoCloseable {
 
   void abort() {
     end("abortTransaction", MongoOptions.on(1));
+    unanswered = false;
   }
 
   @Override
   public void close() {
+    if (unanswered) {
+      abandoned.add(session.getServerSession());
+    }
     session.close();
   }
 
@@ -115,7 +122,7 @@ final class Transaction implements AutoCloseable {
       readConcern.ifPresent(level -> command.append("readConcern", Client.readConcern(level)));
     }
     try {
-      return primary.run(session, primary.rows().getDatabaseName(), command);
+      return send(primary.rows().getDatabaseName(), command);
     } catch (StoreException e) {
       // The server aborts on an error of its own. After a timeout the rows may still be locked.
       if (Client.code(e) <= 0) {
@@ -127,7 +134,16 @@ final class Transaction implements AutoCloseable {
 
   private BsonDocument end(String verb, BsonDocument writeConcern) {
     BsonDocument command = within(new BsonDocument(verb, new BsonInt32(1)));
-    return primary.run(session, Client.ADMIN, command.append("writeConcern", writeConcern));
+    return send(Client.ADMIN, command.append("writeConcern", writeConcern));
+  }
+
+  private BsonDocument send(String database, BsonDocument command) {
+    try {
+      return primary.run(session, database, command);
+    } catch (StoreException e) {
+      unanswered |= Client.code(e) <= 0;
+      throw e;
+    }
   }
 
   private BsonDocument within(BsonDocument command) {

@@ -68,6 +68,7 @@ final class Mongod implements AutoCloseable {
               "--bind_ip=127.0.0.1",
               "--port=" + port,
               "--nounixsocket",
+              "--setParameter=enableTestCommands=1",
               "--oplogSize=1024",
               "--wiredTigerCacheSizeGB=1",
               "--dbpath=" + dir)
