@@ -224,6 +224,25 @@ class GaleraNeighboursIT {
   }
 
   @Test
+  void aStatementThroughAViewIsPassedOverOnlyIfAnotherNodeHasItsRows() throws Exception {
+    sql(
+        "CREATE VIEW balances AS SELECT * FROM account; SET binlog_format = STATEMENT;"
+            + EDIT.formatted(5).replace("account", "balances"));
+    long end = beat();
+    patiently(
+        () -> assertThat(history("replica-1", end)).containsExactly((end - 1) + ": 3 100>105"));
+    patiently(() -> history("primary", end));
+
+    store.close();
+    store = adapter.open(settings.at(settings.endpoints().subList(0, 1)));
+
+    patiently(
+        () ->
+            assertThatThrownBy(() -> history("primary", end))
+                .hasMessageContaining("commit " + (end - 1) + ", which is logged as a statement"));
+  }
+
+  @Test
   void anEditThatIsInNoBinlogAndIsUndoneLeavesNoTraceAsTheReportSays() throws Exception {
     sql("SET wsrep_on = OFF, sql_log_bin = 0;" + EDIT.formatted(5) + EDIT.formatted(-5));
     long end = beat();

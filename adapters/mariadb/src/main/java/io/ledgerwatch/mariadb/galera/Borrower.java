@@ -5,12 +5,15 @@ import io.ledgerwatch.mariadb.binlog.CommitReader.Change;
 import io.ledgerwatch.mariadb.binlog.CommitReader.Commit;
 import io.ledgerwatch.mariadb.binlog.Writes;
 import io.ledgerwatch.mariadb.galera.Omissions.Blank;
+import io.ledgerwatch.mariadb.galera.Omissions.Sign;
 import io.ledgerwatch.sql.SqlTable;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
@@ -43,7 +46,8 @@ final class Borrower {
 
   /**
    * A blank that shows no sign of the run's tables is empty unless another node says otherwise. If
-   * that is wrong, that node's own history will show the write.
+   * that is wrong, that node's own history will show the write. A statement needs a node that has
+   * applied it, since only such a node logs its rows.
    */
   void fill(long after, long through) throws InterruptedException {
     if (omissions.open(after, through).isEmpty()) {
@@ -52,12 +56,15 @@ final class Borrower {
     synchronized (this) {
       List<? extends Lender> all = lenders.get();
       long deadline = System.nanoTime() + LAG.toNanos();
+      Set<Blank> applied = new HashSet<>();
       boolean behind;
       do {
         behind = false;
         for (int i = 0; i < all.size() && !omissions.open(after, through).isEmpty(); i++) {
           try {
-            borrow(all.get(preferred), omissions.open(after, through));
+            List<Blank> open = omissions.open(after, through);
+            borrow(all.get(preferred), open);
+            applied.addAll(open);
           } catch (StoreException e) {
             behind |= e.kind() == StoreException.Kind.NOT_YET;
           }
@@ -67,7 +74,10 @@ final class Borrower {
         Thread.sleep(behind ? RETRY_MILLIS : 0);
       } while (behind && System.nanoTime() - deadline < 0);
       omissions.open(after, through).stream()
-          .filter(blank -> !blank.ours())
+          .filter(
+              blank ->
+                  blank.sign() == Sign.NOTHING
+                      || (blank.sign() == Sign.STATEMENT && applied.contains(blank)))
           .forEach(blank -> omissions.fill(blank, Map.of()));
     }
   }
@@ -77,6 +87,8 @@ final class Borrower {
     for (Blank blank : blanks) {
       if (blank.anchor() != null) {
         span.accept(blank.anchor().position());
+        span.accept(blank.last());
+      } else if (blank.sign() == Sign.STATEMENT) {
         span.accept(blank.last());
       }
     }

@@ -5,6 +5,7 @@ import io.ledgerwatch.mariadb.binlog.CommitEvents;
 import io.ledgerwatch.mariadb.binlog.CommitOrder;
 import io.ledgerwatch.mariadb.binlog.CommitReader.Commit;
 import io.ledgerwatch.mariadb.binlog.Gtid;
+import io.ledgerwatch.mariadb.galera.Omissions.Sign;
 import io.ledgerwatch.sql.SqlTable;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -156,7 +157,9 @@ final class GaleraOrder implements CommitOrder {
     // A running server skips the number of a statement that logs nothing, such as DDL with no
     // effect. One that was away may have been sent the rows of those numbers, and not the commits.
     if (sequence > delivered + 1 && unbroken) {
-      omissions.add(new Omissions.Blank(delivered + 1, sequence - 1, unread, anchor));
+      omissions.add(
+          new Omissions.Blank(
+              delivered + 1, sequence - 1, unread ? Sign.OUR_TABLES : Sign.NOTHING, anchor));
     } else if (sequence > delivered + 1) {
       addGap(delivered + 1, sequence - 1, !lost);
     }
@@ -175,8 +178,11 @@ final class GaleraOrder implements CommitOrder {
     if (position <= delivered) {
       return List.of();
     }
-    if (events.lacksRows() || events.isOthersText()) {
-      omissions.add(new Omissions.Blank(position, position, events.lacksRows(), anchor));
+    if (events.lacksRows()) {
+      omissions.add(new Omissions.Blank(position, position, Sign.OUR_TABLES, anchor));
+    } else if (events.isOthersText()) {
+      Sign sign = events.writesByText() ? Sign.STATEMENT : Sign.NOTHING;
+      omissions.add(new Omissions.Blank(position, position, sign, anchor));
     } else {
       omissions.logged(position);
     }

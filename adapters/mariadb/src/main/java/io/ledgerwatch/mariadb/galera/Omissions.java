@@ -35,11 +35,22 @@ final class Omissions {
   /**
    * Positions whose rows the binlog does not give.
    *
-   * @param ours whether it shows that they may have written to the run's tables
    * @param anchor the last commit to those tables before them, by which to tell that another node
    *     has the same numbers there
    */
-  record Blank(long first, long last, boolean ours, @Nullable Commit anchor) {}
+  record Blank(long first, long last, Sign sign, @Nullable Commit anchor) {
+    boolean ours() {
+      return sign == Sign.OUR_TABLES;
+    }
+  }
+
+  /** What a binlog shows of a blank. */
+  enum Sign {
+    NOTHING,
+    /** A write as text, which a view, trigger or function may have led to the run's tables. */
+    STATEMENT,
+    OUR_TABLES
+  }
 
   synchronized void addLocal(long after, String gtid, Set<SqlTable> tables) {
     locals.merge(
@@ -95,9 +106,14 @@ final class Omissions {
       }
     }
     for (Blank blank : open(after, through)) {
-      if (blank.ours) {
+      if (blank.sign != Sign.NOTHING) {
+        String why =
+            blank.ours()
+                ? ""
+                : ", which is logged as a statement and may have reached the run's tables";
         throw new StoreException(
-            StoreException.Kind.UNAVAILABLE, "no binlog gives the rows of commit " + blank.last);
+            StoreException.Kind.UNAVAILABLE,
+            "no binlog gives the rows of commit " + blank.last + why);
       }
     }
   }

@@ -9,6 +9,7 @@ import com.github.shyiko.mysql.binlog.event.EventData;
 import com.github.shyiko.mysql.binlog.event.EventHeaderV4;
 import com.github.shyiko.mysql.binlog.event.EventType;
 import com.github.shyiko.mysql.binlog.event.MariadbGtidEventData;
+import com.github.shyiko.mysql.binlog.event.QueryEventData;
 import com.github.shyiko.mysql.binlog.event.RotateEventData;
 import com.github.shyiko.mysql.binlog.event.TableMapEventData;
 import com.github.shyiko.mysql.binlog.event.UpdateRowsEventData;
@@ -26,7 +27,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -244,6 +245,23 @@ class GaleraOrderTest {
   }
 
   @Test
+  void aStatementThatNoOtherNodeHasAppliedIsNotPassedOver() throws InterruptedException {
+    open(0, file("log.1", 1, NONE));
+    commit(1, 10);
+    begin(1, 2);
+    QueryEventData query = new QueryEventData();
+    query.setDatabase("tools");
+    query.setSql("UPDATE balances SET balance = 0");
+    accept(EventType.QUERY, query, 0);
+    accept(EventType.XID, new XidEventData(), 0);
+
+    new Borrower(omissions, List::of).fill(0, 2);
+
+    assertThatThrownBy(() -> omissions.requireNone(KeyRange.ALL, 0, 2))
+        .hasMessageContaining("commit 2, which is logged as a statement");
+  }
+
+  @Test
   void aDomainIsUnsigned() {
     domain = 3_000_000_000L;
     open(0, file("log.1", 1, NONE));
@@ -259,8 +277,8 @@ class GaleraOrderTest {
   private void open(long after, BinlogFile... files) {
     Landmarks.Place start = landmarks.before(files[0], after);
     Database bank = new Database(Product.MARIADB, "bank");
-    Supplier<CommitEvents> gatherers =
-        () ->
+    Function<CommitReader.Place, CommitEvents> gatherers =
+        place ->
             new CommitEvents(
                 bank, (table, map) -> RowShape.of(bank.columns(), table, map, List::of));
     reader =
