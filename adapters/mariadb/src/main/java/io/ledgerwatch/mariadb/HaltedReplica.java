@@ -9,6 +9,7 @@ import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -17,26 +18,31 @@ import java.util.stream.Stream;
  */
 final class HaltedReplica {
   private static final int NO_SUCH_ROW = 1032;
-  private static final int DENIED = 1227;
+  private static final Set<Integer> DENIED = Set.of(1142, 1227);
+
+  /** MySQL's status, by the names that MariaDB's has. */
+  private static final String WORKERS =
+      """
+      SELECT IF(service_state = 'ON', 'Yes', 'No') AS Slave_SQL_Running,
+        last_error_number AS Last_SQL_Errno, last_error_message AS Last_SQL_Error
+      FROM performance_schema.replication_applier_status_by_worker""";
 
   private HaltedReplica() {}
 
-  /** None, too, if the login lacks {@code SLAVE MONITOR}. */
+  /** None, too, if the login may not ask. Only the status of MySQL's workers names the table. */
   static Mishaps mishaps(Connection connection, Database database) throws SQLException {
-    if (database.product() == Product.MYSQL) {
-      return Mishaps.NONE; // Its error does not name the table.
-    }
+    String status = database.product().either("SHOW ALL SLAVES STATUS", WORKERS);
     try {
       Sql.RowReader<Boolean> lacksARow =
           row ->
               "No".equals(row.getString("Slave_SQL_Running"))
                   && row.getInt("Last_SQL_Errno") == NO_SUCH_ROW
                   && namesATable(row.getString("Last_SQL_Error"), database);
-      return Sql.list(connection, lacksARow, "SHOW ALL SLAVES STATUS").contains(true)
+      return Sql.list(connection, lacksARow, status).contains(true)
           ? new Mishaps("its replication has stopped at a row that it lacks", null)
           : Mishaps.NONE;
     } catch (SQLException e) {
-      if (e.getErrorCode() != DENIED) {
+      if (!DENIED.contains(e.getErrorCode())) {
         throw e;
       }
       return Mishaps.NONE;

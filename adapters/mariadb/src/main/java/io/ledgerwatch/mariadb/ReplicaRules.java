@@ -58,6 +58,9 @@ final class ReplicaRules {
         warnings.add(endpoint + " is not replicating, and the run will wait for it");
       }
     }
+    if (mode == ReplicationMode.ASYNC && members.size() > 1) {
+      warnings.add("replication is asynchronous, so a failover may lose commits");
+    }
     if (mode == ReplicationMode.SEMI_SYNC && members.size() > 1) {
       weakness(members.get(writable.get(0)))
           .ifPresent(why -> warnings.add(why + ", so a failover may lose commits"));

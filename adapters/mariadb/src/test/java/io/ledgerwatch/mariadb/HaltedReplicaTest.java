@@ -23,14 +23,15 @@ class HaltedReplicaTest {
 
   @ParameterizedTest
   @CsvSource({
-    "No, 1032, bank.account, true",
-    "Yes, 1032, bank.account, false",
-    "No, 1205, bank.account, false",
-    "No, 1032, bank.accounting, false",
-    "No, 1032, databank.account, false"
+    "MYSQL, No, 1032, bank.account, true",
+    "MARIADB, No, 1032, bank.account, true",
+    "MARIADB, Yes, 1032, bank.account, false",
+    "MARIADB, No, 1205, bank.account, false",
+    "MARIADB, No, 1032, bank.accounting, false",
+    "MARIADB, No, 1032, databank.account, false"
   })
-  void onlyAMissingRowOfTheRunsIsAHalt(String running, int code, String table, boolean halted)
-      throws SQLException {
+  void onlyAMissingRowOfTheRunsIsAHalt(
+      Product product, String running, int code, String table, boolean halted) throws SQLException {
     Map<String, Object> status =
         Map.of(
             "Slave_SQL_Running",
@@ -52,7 +53,8 @@ class HaltedReplicaTest {
     PreparedStatement query = fake(PreparedStatement.class, (self, method, arguments) -> rows);
     Connection replica = fake(Connection.class, (self, method, arguments) -> query);
 
-    assertThat(HaltedReplica.mishaps(replica, BANK).halt().isEmpty()).isNotEqualTo(halted);
+    assertThat(HaltedReplica.mishaps(replica, new Database(product, "bank")).halt().isEmpty())
+        .isNotEqualTo(halted);
   }
 
   @Test

@@ -41,6 +41,14 @@ class ReplicaRulesTest {
         .contains("rpl_semi_sync_source_timeout = 10000");
   }
 
+  @Test
+  void soDoesAsynchronousReplication() {
+    assertThat(check(ReplicationMode.ASYNC, Map.of()))
+        .singleElement()
+        .asString()
+        .contains("may lose commits");
+  }
+
   private static List<String> group(String onePrimary, String block) {
     return check(
         ReplicationMode.GROUP,
