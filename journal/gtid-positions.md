@@ -13,7 +13,7 @@ On MariaDB an errant commit takes a number that the source uses next.
 
 With the source killed and never restarted, a run named `:1474` and 827 lost transfers, as `mysqlbinlog` did on the dead server's files.
 On MariaDB the size is the sum of each origin's last number, so it leaps at a promotion; the audit takes sparse positions.
-**Still open:** a replica that is reloaded with only `gtid_slave_pos` forgets earlier sources, so its positions fall and the run waits for it in vain. Each domain's highest number would bear that, but not errant commits.
+**[Mended later](notes-of-the-start.md):** a replica that is reloaded with only `gtid_slave_pos` forgets earlier sources, so its positions fall and the run waits for it in vain. Each domain's highest number would bear that, but not errant commits.
 
 MySQL leaves what came with a clone out of a file's `Previous_gtids`. So `gtid_purged` is added, and the difference is the history's token: it stays through a purge, and changes with a clone.
 

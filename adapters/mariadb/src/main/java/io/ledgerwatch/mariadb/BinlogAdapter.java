@@ -15,14 +15,17 @@ import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.Downstream;
 import io.ledgerwatch.mariadb.binlog.Binlog;
 import io.ledgerwatch.mariadb.binlog.BinlogFeed;
+import io.ledgerwatch.mariadb.binlog.StartingColumns;
 import io.ledgerwatch.mariadb.cluster.LocalGalera;
 import io.ledgerwatch.mariadb.cluster.Throwaway;
 import io.ledgerwatch.mariadb.replica.MemberRole;
+import io.ledgerwatch.mariadb.replica.StartingCommits;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaOptions;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.mariadb.server.ReplicationMode;
+import io.ledgerwatch.mariadb.server.StartNote;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.WriteEndpoint;
@@ -179,7 +182,9 @@ abstract class BinlogAdapter implements StoreAdapter {
     setup.ifPresent(own -> runSetup(settings, own, needs, login));
     onSchema(
         settings,
-        (plain, on) -> new MariaSchema(database).create(on, OptionalLong.of(needs.accounts())));
+        (plain, on) ->
+            new MariaSchema(database)
+                .create(on, OptionalLong.of(needs.accounts()), startNotes(on, database, nodes)));
     return List.copyOf(warnings);
   }
 
@@ -263,6 +268,16 @@ abstract class BinlogAdapter implements StoreAdapter {
         settings,
         (schema, on) ->
             schema.dropLedger(on, evenIfHeld, others, MariaServer.all(product, settings)));
+  }
+
+  private Map<StartNote, String> startNotes(
+      Connection source, Database database, List<NodeSettings> nodes) throws SQLException {
+    List<String> ids = nodes.stream().map(node -> node.get("server_id")).toList();
+    return Map.of(
+        StartNote.COMMITS,
+        StartingCommits.note(source, product, ids),
+        StartNote.COLUMNS,
+        StartingColumns.note(source, database));
   }
 
   private void requireLeadsHere(StoreSettings settings, MariaServer pooler) {

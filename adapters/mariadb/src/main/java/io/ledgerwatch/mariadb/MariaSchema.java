@@ -3,6 +3,7 @@ package io.ledgerwatch.mariadb;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.mariadb.server.StartNote;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -138,7 +140,8 @@ record MariaSchema(Database database) {
     return stays;
   }
 
-  void create(Connection connection, OptionalLong accounts) throws SQLException {
+  void create(Connection connection, OptionalLong accounts, Map<StartNote, String> notes)
+      throws SQLException {
     createDatabase(connection);
     boolean hasSetup = database.columns().setup().isPresent();
     if (accounts.isPresent()
@@ -148,19 +151,24 @@ record MariaSchema(Database database) {
     }
     for (SqlTable table : SqlTable.values()) {
       if (table != SqlTable.ACCOUNT || !hasSetup) {
-        create(connection, table, accounts);
+        create(connection, table, accounts, notes);
       }
     }
   }
 
-  private void create(Connection connection, SqlTable table, OptionalLong accounts)
+  private void create(
+      Connection connection, SqlTable table, OptionalLong accounts, Map<StartNote, String> notes)
       throws SQLException {
     boolean account = table == SqlTable.ACCOUNT;
+    String columns = ", " + table.column() + (account ? " bigint" : " varbinary(255)");
+    if (table == SqlTable.MARKER) {
+      columns = StartNote.COMMITS.clause(notes) + columns + StartNote.COLUMNS.clause(notes);
+    }
     createTable(
         connection,
         "TABLE IF NOT EXISTS",
         table.label(),
-        ", " + table.column() + (account ? " bigint" : " varbinary(255)"),
+        columns,
         account ? accounts : OptionalLong.empty());
   }
 
@@ -237,7 +245,7 @@ record MariaSchema(Database database) {
       String how = "DROP TABLE IF EXISTS ";
       if (isOnlyEmptied(connection, contents, table.label())) {
         // A replica that lacks the table would stop at TRUNCATE.
-        create(connection, table, OptionalLong.empty());
+        create(connection, table, OptionalLong.empty(), Map.of());
         how = "TRUNCATE TABLE ";
       }
       if (contents.mayDrop(table.label())

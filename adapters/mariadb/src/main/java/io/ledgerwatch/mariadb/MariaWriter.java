@@ -231,7 +231,7 @@ final class MariaWriter implements AutoCloseable {
         // A cluster that lost everything must take a heartbeat, which is what proves the loss.
         bounds.rollBack(connection);
         requireWritable(connection);
-        new MariaSchema(database).create(connection, OptionalLong.empty());
+        new MariaSchema(database).create(connection, OptionalLong.empty(), Map.of());
       }
     }
     bounds.rollBack(connection);

@@ -1,5 +1,6 @@
 package io.ledgerwatch.mariadb;
 
+import io.ledgerwatch.testing.KnownIssue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +46,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 abstract class LedgersOnServers extends ReplicatedServers {
   private static final String ACCOUNTS =
       "CREATE TABLE account (id bigint PRIMARY KEY, balance bigint);\nDELIMITER //\n";
+  private static final String TWO_OF_A_TYPE =
+      "(id bigint PRIMARY KEY, balance bigint, held bigint DEFAULT 7)";
   private static final String TESTER = "tester@'127.0.0.1'";
 
   private Path dir;
@@ -531,20 +535,40 @@ abstract class LedgersOnServers extends ReplicatedServers {
     assertAnEditIsRead("(branch int, id bigint PRIMARY KEY, balance bigint)", later);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MODIFY balance bigint AFTER held",
+        "DROP held",
+        "DROP held, ADD fee bigint AFTER id"
+      })
+  void columnsOfOneTypeAreToldApartByTheirFirstOrder(String later) throws IOException {
+    assertAnEditIsRead(TWO_OF_A_TYPE, later);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "columns of one type that change places and back are confused in the rows between",
+      failsWith = "could not find the following elements:\\s+\\[\"\\S+ 101 102\"]")
+  void soAreThoseThatChangePlacesAndBack() throws IOException {
+    assertAnEditIsRead(
+        TWO_OF_A_TYPE, "MODIFY balance bigint AFTER held", "MODIFY balance bigint AFTER id");
+  }
+
   @Test
   void namesInTheBinlogTellColumnsOfOneTypeApart() throws IOException {
     sql(0, "SET GLOBAL binlog_row_metadata = FULL");
     try {
-      assertAnEditIsRead(
-          "(id bigint PRIMARY KEY, balance bigint, held bigint DEFAULT 7)",
-          "MODIFY balance bigint AFTER held");
+      assertAnEditIsRead(TWO_OF_A_TYPE, "MODIFY balance bigint AFTER held");
     } finally {
       sql(0, "SET GLOBAL binlog_row_metadata = DEFAULT");
     }
   }
 
-  /** Changes a balance in a setup's table, alters that, and only then reads the binlog. */
-  void assertAnEditIsRead(String table, String alteration) throws IOException {
+  /**
+   * Changes a balance around each alteration of a setup's table, and only then reads the binlog.
+   */
+  void assertAnEditIsRead(String table, String... alterations) throws IOException {
     StoreSettings plan = withSetup("admin", "CREATE TABLE account " + table + ";");
     adapter.claim(plan, NEEDS);
     store.close();
@@ -552,13 +576,19 @@ abstract class LedgersOnServers extends ReplicatedServers {
     try {
       sql(0, "INSERT INTO our_run.account (id, balance) VALUES (3, 100)");
       long before = newest(0);
-      String gtid = sql(0, EDIT.replace("ledgerwatch", "our_run"));
-      sql(
-          0,
-          product.either("SET system_versioning_alter_history = KEEP", "DO 0"),
-          "ALTER TABLE our_run.account " + alteration);
+      String edit = EDIT.replace("ledgerwatch", "our_run");
+      List<String> edits = new ArrayList<>(List.of(sql(0, edit) + " 100 101"));
+      for (String alteration : alterations) {
+        String gtid =
+            sql(
+                0,
+                product.either("SET system_versioning_alter_history = KEEP", "DO 0"),
+                "ALTER TABLE our_run.account " + alteration,
+                edit);
+        edits.add(gtid + " " + (100 + edits.size()) + " " + (101 + edits.size()));
+      }
 
-      assertThat(history(0, before)).containsExactly(gtid + " 100 101");
+      assertThat(history(0, before)).containsExactlyElementsOf(edits);
     } finally {
       adapter.remove(plan);
     }

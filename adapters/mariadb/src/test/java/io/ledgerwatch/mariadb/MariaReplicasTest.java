@@ -1,10 +1,13 @@
 package io.ledgerwatch.mariadb;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.ledgerwatch.mariadb.binlog.Gtid;
 import io.ledgerwatch.mariadb.cluster.TendedCluster;
 import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,16 +58,6 @@ class MariaReplicasTest extends LedgersOnServers {
   }
 
   @Test
-  @KnownIssue(
-      value = "columns of one type that change places are confused in rows that are read later",
-      failsWith = " 100 101")
-  void columnsOfOneTypeThatChangePlacesAreToldApart() throws IOException {
-    assertAnEditIsRead(
-        "(id bigint PRIMARY KEY, balance bigint, held bigint DEFAULT 7)",
-        "MODIFY balance bigint AFTER held");
-  }
-
-  @Test
   void aBinlogThatIsResetIsReadFromItsNewStart() {
     String[] reset = {
       "STOP SLAVE",
@@ -79,6 +72,7 @@ class MariaReplicasTest extends LedgersOnServers {
     sql(0, EDIT, "SET gtid_seq_no = " + (start / 10_000 / 1000 + 2) * 1000, EDIT, EDIT);
     assertThat(history(2, start)).hasSize(3);
     long before = newest(2);
+    String token = store.state("replica-2").join().history();
     sql(
         2,
         "SET @id = (SELECT max(id) FROM information_schema.processlist WHERE command = 'Binlog Dump')",
@@ -88,6 +82,75 @@ class MariaReplicasTest extends LedgersOnServers {
 
     TendedCluster.await("the history", () -> catchThrowable(() -> history(2, before)) == null);
     assertThat(history(2, before)).containsExactly(gtid + " 103 104");
+    assertThat(store.state("replica-2").join().history()).isNotEqualTo(token);
+  }
+
+  @Test
+  void positionsRiseThoughAResetForgetsAnEarlierSource() {
+    assertPositionsRiseThroughAReset(() -> {});
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a new process cannot see a reset once the first file is purged",
+      failsWith = "the start after the reset.*greater than or equal")
+  void soTheyDoOnceTheFirstFileIsPurged() {
+    assertPositionsRiseThroughAReset(() -> purge(2));
+  }
+
+  private void assertPositionsRiseThroughAReset(Runnable then) {
+    sql(0, "SET server_id = 77", EDIT);
+    release();
+    claim();
+    long before = newest(2);
+    resetReplica("");
+    try {
+      sql(2, "DO master_gtid_wait('" + sql(0, EDIT) + "')");
+      then.run();
+
+      assertThat(store.state("replica-2").join().historyStart())
+          .as("the start after the reset")
+          .isGreaterThanOrEqualTo(before);
+      assertThat(store.newest("replica-2").join()).isGreaterThan(before);
+    } finally {
+      resetReplica(variable(0, "gtid_binlog_state"));
+    }
+  }
+
+  @Test
+  void aGtidThatIsLoggedTwiceIsAnEditUnlessTheTablesAreYoungerThanItsCommit() {
+    long before = newest(2);
+    String gtid = sql(0, EDIT);
+    newest(2);
+    String again =
+        "SET server_id = %s, gtid_seq_no = %d, timestamp = unix_timestamp() "
+            .formatted(variable(0, "server_id"), Gtid.ofMariadb(gtid).number());
+    String strict = variable(2, "gtid_strict_mode");
+    sql(2, "SET GLOBAL gtid_strict_mode = OFF");
+    try {
+      sql(2, again + "- 3600", EDIT);
+      String next = sql(0, EDIT.replace("+ 1", "+ 5"));
+      assertThat(history(2, before)).hasSize(2).last().asString().startsWith(next);
+
+      sql(2, again + "+ 3600", EDIT);
+      sql(0, EDIT.replace("+ 1", "+ 9"));
+      assertThatThrownBy(() -> history(2, before)).hasMessageContaining("logged twice");
+    } finally {
+      sql(2, "SET GLOBAL gtid_strict_mode = " + strict);
+    }
+  }
+
+  private String variable(int member, String name) {
+    return cluster.admin(member).once(LIMIT, on -> Sql.text(on, "SELECT @@" + name)).orElseThrow();
+  }
+
+  private void resetReplica(String state) {
+    String[] reset = {
+      "STOP SLAVE", "RESET MASTER", "SET GLOBAL gtid_binlog_state = '" + state + "'", "START SLAVE"
+    };
+    TendedCluster.await("the reset", () -> catchThrowable(() -> sql(2, reset)) == null);
+    store.close();
+    store = adapter.open(settings);
   }
 
   @Test

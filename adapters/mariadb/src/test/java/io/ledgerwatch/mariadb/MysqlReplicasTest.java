@@ -98,6 +98,27 @@ class MysqlReplicasTest extends LedgersOnServers {
   }
 
   @Test
+  void gtidsThatAreOnlyDeclaredPurgedMoveNoPosition() {
+    long before = newest(1);
+    String history = store.state("replica-1").join().history();
+    String first = sql(0, EDIT);
+    long between = newest(1);
+    for (int member = 2; member >= 0; member--) {
+      sql(
+          member,
+          "SET GLOBAL gtid_purged = '+dddddddd-dddd-dddd-dddd-dddddddddddd:1-3'",
+          "FLUSH LOCAL BINARY LOGS");
+    }
+    store.close();
+    store = adapter.open(settings);
+
+    assertThat(newest(1)).isEqualTo(between);
+    assertThat(store.state("replica-1").join().history()).isEqualTo(history);
+    String second = sql(0, EDIT);
+    assertThat(history(1, before)).containsExactly(first + " 100 101", second + " 101 102");
+  }
+
+  @Test
   void aStatementThatOpenedOnlyOtherDatabasesIsPassedOver() {
     auditTheSourceAlone();
     long before = newest(0);

@@ -250,17 +250,7 @@ abstract class ReplicatedServers {
     CopyState whole = store.state("replica-1").join();
     sql(0, EDIT);
     long purged = newest(1);
-    sql(1, "FLUSH LOCAL BINARY LOGS");
-    TendedCluster.await(
-        "the purge",
-        () -> {
-          sql(1, "PURGE BINARY LOGS BEFORE now() + INTERVAL 1 DAY");
-          return cluster
-                  .admin(1)
-                  .once(LIMIT, on -> Sql.list(on, row -> 1, "SHOW BINARY LOGS"))
-                  .size()
-              == 1;
-        });
+    purge(1);
 
     assertThatThrownBy(() -> history(1, before))
         .matches(e -> StoreException.of(e).kind() == StoreException.Kind.COLLECTED);
@@ -298,6 +288,21 @@ abstract class ReplicatedServers {
     Optional<String> table =
         cluster.admin(0).once(LIMIT, on -> Sql.text(on, "SHOW TABLES FROM other"));
     assertThat(table).isEmpty();
+  }
+
+  /** Leaves a binlog with one new file. */
+  void purge(int member) {
+    sql(member, "FLUSH LOCAL BINARY LOGS");
+    TendedCluster.await(
+        "the purge",
+        () -> {
+          sql(member, "PURGE BINARY LOGS BEFORE now() + INTERVAL 1 DAY");
+          return cluster
+                  .admin(member)
+                  .once(LIMIT, on -> Sql.list(on, row -> 1, "SHOW BINARY LOGS"))
+                  .size()
+              == 1;
+        });
   }
 
   void auditTheSourceAlone() {

@@ -27,6 +27,7 @@ public final class BinlogFeed implements Feed {
   private final AtomicReference<@Nullable StoreException> failure = new AtomicReference<>();
   private final Thread thread;
   private final CompletableFuture<Long> started = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private long through;
 
   public BinlogFeed(MariaServer server, String file, long offset, CommitReader reader) {
@@ -35,7 +36,7 @@ public final class BinlogFeed implements Feed {
     through = reader.order().delivered();
     thread = new Thread(() -> run(file, offset), "binlog-" + server.endpoint());
     thread.setDaemon(true);
-    thread.setUncaughtExceptionHandler((ended, cause) -> end(cause));
+    thread.setUncaughtExceptionHandler((dead, cause) -> end(cause));
     thread.start();
   }
 
@@ -46,6 +47,10 @@ public final class BinlogFeed implements Feed {
       idle();
     }
     return begun;
+  }
+
+  public void whenEnded(Runnable action) {
+    var unused = ended.thenRun(action);
   }
 
   @Override
@@ -128,5 +133,6 @@ public final class BinlogFeed implements Feed {
             "the binlog of " + server.endpoint() + ": " + cause.getMessage(),
             cause));
     started.complete(-1L);
+    ended.complete(true);
   }
 }

@@ -22,8 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -60,19 +60,22 @@ public final class CommitEvents {
   }
 
   /** Gives one for each commit. They ask the server for a table's columns only once. */
-  static Supplier<CommitEvents> forOneFeed(Database database, Connections connections) {
+  static Function<CommitReader.Place, CommitEvents> forOneFeed(
+      Database database, Connections connections) {
     Map<Mapped, Optional<RowShape>> known = new HashMap<>();
-    Shapes shapes =
-        (table, map) ->
-            known.computeIfAbsent(
-                new Mapped(table, map.getTableId(), new String(map.getColumnTypes(), ISO_8859_1)),
-                any ->
-                    RowShape.of(
-                        database.columns(),
-                        table,
-                        map,
-                        () -> connections.call(on -> Column.all(on, database, map.getTable()))));
-    return () -> new CommitEvents(database, shapes);
+    return place ->
+        new CommitEvents(
+            database,
+            (table, map) ->
+                known.computeIfAbsent(
+                    new Mapped(
+                        table, map.getTableId(), new String(map.getColumnTypes(), ISO_8859_1)),
+                    any ->
+                        RowShape.of(
+                            database.columns(),
+                            table,
+                            map,
+                            new LoggedTablePast(connections, database, table, place))));
   }
 
   void accept(@Nullable EventData data, Predicate<String> opened) {

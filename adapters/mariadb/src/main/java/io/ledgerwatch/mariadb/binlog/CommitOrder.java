@@ -17,8 +17,8 @@ public interface CommitOrder {
   /** The start or the end of a commit may have gone undecoded. */
   void lostTrack();
 
-  /** The next commit was first made on the server with this id. */
-  default void madeBy(long serverId) {}
+  /** The next commit was first made on the server with this id, in this second. */
+  default void madeBy(long serverId, long second) {}
 
   /** Takes the start of a commit, and says whether its events are needed. */
   boolean begins(Gtid gtid, long offset);

@@ -19,8 +19,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ public final class CommitReader {
   /** The server writes these statements itself, with the transaction's id in one form. */
   private static final Pattern XA = Pattern.compile("XA (START|END|COMMIT|ROLLBACK) (\\S+).*");
 
-  private final Supplier<CommitEvents> gatherers;
+  private final Function<Place, CommitEvents> gatherers;
   private final Prepares earlier;
   private final CommitOrder order;
 
@@ -82,16 +82,20 @@ public final class CommitReader {
     Map<String, CommitEvents> before(String xid, String file, long offset);
   }
 
-  private record Open(Gtid gtid, long offset, CommitEvents events) {}
+  /** Where a commit begins. */
+  public record Place(String file, long offset) {}
+
+  private record Open(Gtid gtid, Place place, CommitEvents events) {}
 
   /** The reader of one feed from a server. */
   public static CommitReader of(
       MariaServer server, Connections connections, Database database, CommitOrder order) {
-    Supplier<CommitEvents> gatherers = CommitEvents.forOneFeed(database, connections);
+    Function<Place, CommitEvents> gatherers = CommitEvents.forOneFeed(database, connections);
     return new CommitReader(gatherers, order, new PrepareSearch(server, gatherers));
   }
 
-  public CommitReader(Supplier<CommitEvents> gatherers, CommitOrder order, Prepares earlier) {
+  public CommitReader(
+      Function<Place, CommitEvents> gatherers, CommitOrder order, Prepares earlier) {
     this.earlier = earlier;
     this.gatherers = gatherers;
     this.order = order;
@@ -175,9 +179,9 @@ public final class CommitReader {
         order.lostTrack();
       }
     }
-    order.madeBy(header.getServerId());
-    long offset = header.getPosition();
-    open = order.begins(gtid, offset) ? new Open(gtid, offset, gatherers.get()) : null;
+    order.madeBy(header.getServerId(), header.getTimestamp() / 1000);
+    Place place = new Place(file, header.getPosition());
+    open = order.begins(gtid, place.offset) ? new Open(gtid, place, gatherers.apply(place)) : null;
   }
 
   private List<Commit> within(Open commit, Event event, Predicate<String> opened) {
@@ -185,7 +189,7 @@ public final class CommitReader {
     if (data instanceof XAPrepareEventData prepare && !prepare.isOnePhase()) {
       // It has a GTID of its own, but its rows change only with that of its XA COMMIT.
       prepared.put(xid, commit.events);
-      return end(commit, gatherers.get());
+      return end(commit, gatherers.apply(commit.place));
     }
     if (data instanceof XidEventData || data instanceof XAPrepareEventData) {
       return end(commit, commit.events);
@@ -222,13 +226,13 @@ public final class CommitReader {
     standalone = false;
     if (command.equals("ROLLBACK")) {
       prepared.remove(xid);
-      return end(commit, gatherers.get());
+      return end(commit, gatherers.apply(commit.place));
     }
     if (!command.equals("COMMIT")) {
       return List.of();
     }
     if (!prepared.containsKey(xid)) {
-      prepared.putAll(earlier.before(xid, file, commit.offset));
+      prepared.putAll(earlier.before(xid, file, commit.place.offset));
     }
     CommitEvents rows = prepared.remove(xid);
     if (rows == null) {

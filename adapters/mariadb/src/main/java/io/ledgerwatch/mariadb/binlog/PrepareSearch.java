@@ -6,13 +6,13 @@ import io.ledgerwatch.mariadb.server.MariaServer;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * Finds the rows of an XA transaction that a feed sees committed, but did not see prepared. It
  * reads the file up to that commit, and then the earlier files, newest first.
  */
-record PrepareSearch(MariaServer server, Supplier<CommitEvents> gatherers)
+record PrepareSearch(MariaServer server, Function<CommitReader.Place, CommitEvents> gatherers)
     implements CommitReader.Prepares {
   private static final long FILE_START = 4;
 

@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,13 +61,13 @@ public record RowShape(
    * alone.
    */
   public static Optional<RowShape> of(
-      LedgerNames ledger, SqlTable table, TableMapEventData map, Supplier<List<Column>> present) {
+      LedgerNames ledger, SqlTable table, TableMapEventData map, TablePast past) {
     List<Integer> ids = fitting(map, NUMBERS, false);
     List<Integer> values = fitting(map, table == SqlTable.ACCOUNT ? NUMBERS : TEXTS, true);
     boolean plain = table != SqlTable.ACCOUNT || ledger.setup().isEmpty();
     boolean mayHavePeriod = fitting(map, Set.of(ColumnType.TIMESTAMP_V2), false).size() > 1;
     if (!plain || mayHavePeriod || ids.size() != 1 || values.size() != 1) {
-      Optional<RowShape> named = named(ledger, table, map, present.get());
+      Optional<RowShape> named = named(ledger, table, map, past);
       if (named.isPresent() || !plain) {
         return named;
       }
@@ -79,21 +78,32 @@ public record RowShape(
         : Optional.empty();
   }
 
-  /** Goes by the binlog's own names, or else by the one way in which today's columns fit it. */
-  private static Optional<RowShape> named(
-      LedgerNames ledger, SqlTable table, TableMapEventData map, List<Column> now) {
-    List<String> names = now.stream().map(Column::name).toList();
-    List<Integer> wanted =
+  /** Where the id, the value and any end of a period are among some columns; -1 for none. */
+  static List<Integer> places(LedgerNames ledger, SqlTable table, List<Column> columns) {
+    List<String> names = columns.stream().map(Column::name).toList();
+    List<Integer> places =
         new ArrayList<>(List.of(find(names, ledger.id(table)), find(names, ledger.column(table))));
+    IntStream.range(0, columns.size())
+        .filter(i -> columns.get(i).endsPeriod())
+        .forEach(places::add);
+    return places;
+  }
+
+  /** Goes by the binlog's own names, or else by the one way in which known columns fit it. */
+  private static Optional<RowShape> named(
+      LedgerNames ledger, SqlTable table, TableMapEventData map, TablePast past) {
+    List<Column> now = past.now();
+    List<String> names = now.stream().map(Column::name).toList();
+    List<Integer> wanted = places(ledger, table, now);
     if (wanted.contains(-1)) {
       return Optional.empty();
     }
-    IntStream.range(0, now.size()).filter(i -> now.get(i).endsPeriod()).forEach(wanted::add);
+
     List<List<Integer>> ways =
         Optional.ofNullable(map.getEventMetadata())
             .map(TableMapEventMetadata::getColumnNames)
             .map(logged -> List.of(wanted.stream().map(i -> find(logged, names.get(i))).toList()))
-            .orElseGet(() -> byTypes(map, now, wanted));
+            .orElseGet(() -> byTypes(Column.types(map), now, wanted, past));
     if (ways.size() != 1 || ways.get(0).subList(0, 2).contains(-1)) {
       return Optional.empty();
     }
@@ -113,11 +123,32 @@ public record RowShape(
             table, places.get(0), List.of(places.get(1)), periodEnd, compressed(map), masks));
   }
 
-  /** Rows with no place for a period were logged before the table began to keep its past. */
+  /**
+   * Types cannot tell two columns of one type apart. So today's columns are compared with those at
+   * the run's start, and if that leaves a doubt, the statements in the binlog say which apply.
+   */
   private static List<List<Integer>> byTypes(
-      TableMapEventData map, List<Column> now, List<Integer> wanted) {
-    ColumnPlaces places =
-        new ColumnPlaces(Column.types(map), now.stream().map(Column::type).toList());
+      List<String> logged, List<Column> now, List<Integer> wanted, TablePast past) {
+    List<List<Integer>> today = ways(logged, now.stream().map(Column::type).toList(), wanted);
+    List<List<Integer>> atStart =
+        past.atStart().map(start -> ways(logged, start.types(), start.places())).orElse(List.of());
+    List<List<Integer>> common =
+        today.stream()
+            .filter(
+                way ->
+                    atStart.stream()
+                        .anyMatch(other -> other.subList(0, 2).equals(way.subList(0, 2))))
+            .toList();
+    if (atStart.isEmpty() || (atStart.size() == 1 && !common.isEmpty()) || !past.reorderedSince()) {
+      return common.isEmpty() ? today : common;
+    }
+    return atStart.size() > 1 || past.reorderedBefore() ? List.of() : atStart;
+  }
+
+  /** Rows with no place for a period were logged while the table kept no past. */
+  private static List<List<Integer>> ways(
+      List<String> logged, List<String> known, List<Integer> wanted) {
+    ColumnPlaces places = new ColumnPlaces(logged, known);
     List<List<Integer>> ways = places.of(wanted);
     return ways.isEmpty() ? places.of(wanted.subList(0, 2)) : ways;
   }

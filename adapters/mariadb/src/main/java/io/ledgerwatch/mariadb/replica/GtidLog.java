@@ -17,6 +17,7 @@ import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.mariadb.server.ReplicaChannel;
 import io.ledgerwatch.mariadb.server.ReplicationMode;
 import io.ledgerwatch.mariadb.server.ServerTokens;
+import io.ledgerwatch.mariadb.server.StartNote;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,16 +44,17 @@ public final class GtidLog implements Binlog {
   private final StreamedHistory history;
   private String notesFor = "";
   private GtidNotes notes;
+
+  /** To list a binlog's files holds up commits, so this is kept until there is cause for doubt. */
   private volatile @Nullable Beginning beginning;
 
-  /**
-   * Where the binlog begins. To list its files holds up commits, so that is done only for each life
-   * and each feed.
-   *
-   * @param seeded how many commits MySQL has that no file ever listed. They came with a clone or a
-   *     dump. MariaDB keeps no such record, but either of the two makes its tables anew
-   */
-  private record Beginning(String life, long start, long seeded, long began) {}
+  private volatile String life = "";
+
+  /** It is kept if the member loses the run's tables. */
+  private volatile StartingCommits runStart = StartingCommits.parse("");
+
+  /** A reset of the binlog ends every feed, so there has been none while one is open. */
+  private final AtomicInteger openFeeds = new AtomicInteger();
 
   public GtidLog(
       String copy,
@@ -65,7 +68,7 @@ public final class GtidLog implements Binlog {
     this.connections = connections;
     this.database = database;
     this.reigns = reigns;
-    notes = new GtidNotes(this::startOf, reigns);
+    notes = newNotes();
     history = StreamedHistory.of(copy, this);
   }
 
@@ -79,7 +82,10 @@ public final class GtidLog implements Binlog {
     return connections.call(
         on -> {
           Binlog.requireOneServer(server, connections);
-          return Reign.end(group(on).settled(GtidSet.executed(on, server.product())));
+          GtidSet executed = GtidSet.executed(on, server.product());
+          Beginning last = beginning;
+          boolean watched = server.product() == Product.MARIADB && openFeeds.get() > 0;
+          return (last != null && watched ? last : beginning(on)).newest(executed);
         });
   }
 
@@ -102,18 +108,9 @@ public final class GtidLog implements Binlog {
     return connections.call(
         on -> {
           CopyState tokens = tokens(on);
-          Beginning last = beginning;
-          Beginning now = last != null && last.life.equals(tokens.life()) ? last : beginning(on);
-          return server.product() == Product.MARIADB
-              ? tokens.startingAt(now.start)
-              : new CopyState(
-                  tokens.life(),
-                  tokens.tail(),
-                  "after " + now.seeded,
-                  now.start,
-                  tokens.mayGoBack(),
-                  List.of(),
-                  now.began);
+          Beginning now = tokens.life().equals(life) ? beginning(on) : readBeginning(on);
+          life = tokens.life();
+          return now.state(tokens);
         });
   }
 
@@ -150,19 +147,19 @@ public final class GtidLog implements Binlog {
   @Override
   public Optional<String> fileOf(long position) {
     GtidSet executed = connections.call(on -> GtidSet.executed(on, server.product()));
-    return fileAfter(Reign.countThrough(position - 1), connections.call(this::group))
+    return fileAfter(Reign.countThrough(position - 1), connections.call(this::beginning))
         .filter(any -> reigns.at(position).filter(executed::contains).isPresent())
         .map(GtidPlace::file);
   }
 
   @Override
   public BinlogFeed feed(long after) {
-    Beginning now = connections.call(this::beginning);
-    GtidNotes known = notesOf(ServerTokens.process(now.life) + " " + now.seeded);
-    GroupNumbers group = connections.call(this::group);
+    CopyState tokens = connections.call(this::tokens);
+    Beginning now = connections.call(this::readBeginning);
     long count = Reign.countThrough(after);
+    GtidNotes known = notesOf(ServerTokens.process(tokens.life()) + " " + now.identity());
     GtidPlace start =
-        fileAfter(count, group)
+        fileAfter(count, now)
             .map(file -> known.nearest(file, count))
             .orElseThrow(
                 () ->
@@ -172,12 +169,16 @@ public final class GtidLog implements Binlog {
                             + server.endpoint()
                             + " begins after position "
                             + (after + 1)));
-    CommitOrder order = new GtidOrder(start, after, group, known, System::nanoTime);
-    return new BinlogFeed(
-        server,
-        start.file(),
-        start.offset(),
-        CommitReader.of(server, connections, database, order));
+    CommitOrder order = new GtidOrder(start, after, now.group(), known, System::nanoTime);
+    BinlogFeed feed =
+        new BinlogFeed(
+            server,
+            start.file(),
+            start.offset(),
+            CommitReader.of(server, connections, database, order));
+    openFeeds.incrementAndGet();
+    feed.whenEnded(openFeeds::decrementAndGet);
+    return feed;
   }
 
   /** Reads its file up to where a position is, or would be, so that the reigns there are known. */
@@ -199,14 +200,29 @@ public final class GtidLog implements Binlog {
   }
 
   private Beginning beginning(Connection connection) throws SQLException {
-    String life = tokens(connection).life();
-    String oldest = Binlog.files(connection).get(0);
-    GtidSet gone = GtidPlace.startOf(connection, server.product(), oldest).before();
-    long start = Reign.end(group(connection).filled(gone).size());
-    long listed = GtidPlace.startOf(connection, oldest, "").before().size();
-    long seeded = gone.size() - listed;
-    Beginning found = new Beginning(life, start, seeded, listed == 0 ? start : Reign.end(seeded));
+    Beginning last = beginning;
+    return last != null && last.holds(connection) ? last : readBeginning(connection);
+  }
+
+  private Beginning readBeginning(Connection connection) throws SQLException {
+    Beginning last = beginning;
+
+    StartNote.COMMITS
+        .read(connection, database)
+        .map(StartingCommits::parse)
+        .ifPresent(noted -> runStart = noted);
+    Beginning found =
+        Beginning.read(
+            connection,
+            server.product(),
+            group(connection),
+            runStart,
+            last == null ? Reset.NONE : last.reset());
+    if (last != null && !last.identity().equals(found.identity())) {
+      history.close();
+    }
     beginning = found;
+
     return found;
   }
 
@@ -250,17 +266,13 @@ public final class GtidLog implements Binlog {
   }
 
   /** The start of the last file that has all commits above a count. */
-  private Optional<GtidPlace> fileAfter(long count, GroupNumbers group) {
+  private Optional<GtidPlace> fileAfter(long count, Beginning now) {
     List<String> names = new ArrayList<>(connections.call(Binlog::files));
     Collections.reverse(names);
     return names.stream()
-        .map(this::startOf)
-        .filter(start -> group.filled(start.before()).size() <= count)
+        .map(file -> connections.call(on -> now.startOf(on, file)))
+        .filter(start -> now.group().filled(start.before()).size() <= count)
         .findFirst();
-  }
-
-  private GtidPlace startOf(String file) {
-    return connections.call(on -> GtidPlace.startOf(on, server.product(), file));
   }
 
   private synchronized GtidNotes notes() {
@@ -271,9 +283,16 @@ public final class GtidLog implements Binlog {
   private synchronized GtidNotes notesOf(String now) {
     if (!now.equals(notesFor)) {
       notesFor = now;
-      notes = new GtidNotes(this::startOf, reigns);
+      notes = newNotes();
     }
     return notes;
+  }
+
+  private GtidNotes newNotes() {
+    return new GtidNotes(
+        file -> connections.call(on -> beginning(on).startOf(on, file)),
+        () -> ServerTokens.loadedAt(connections.call(this::tokens).life()),
+        reigns);
   }
 
   private CopyState tokens(Connection connection) throws SQLException {

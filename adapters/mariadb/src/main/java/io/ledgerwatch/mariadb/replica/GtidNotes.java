@@ -7,12 +7,14 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** What feeds have learned of a binlog in one life of its server. Thread-safe. */
 final class GtidNotes implements GtidOrder.Notes {
   private static final int MAX_PLACES = 1000;
 
   private final Function<String, GtidPlace> heads;
+  private final LongSupplier loadedAt;
   private final Reigns reigns;
 
   /** By the count before them. */
@@ -23,7 +25,8 @@ final class GtidNotes implements GtidOrder.Notes {
   /** The commits with statements for which no other member has answered yet. */
   private final NavigableMap<Long, Gtid> statements = new TreeMap<>();
 
-  GtidNotes(Function<String, GtidPlace> heads, Reigns reigns) {
+  GtidNotes(Function<String, GtidPlace> heads, LongSupplier loadedAt, Reigns reigns) {
+    this.loadedAt = loadedAt;
     this.heads = heads;
     this.reigns = reigns;
   }
@@ -31,6 +34,11 @@ final class GtidNotes implements GtidOrder.Notes {
   @Override
   public GtidPlace startOf(String file) {
     return heads.apply(file);
+  }
+
+  @Override
+  public long loadedAt() {
+    return loadedAt.getAsLong();
   }
 
   @Override

@@ -34,6 +34,10 @@ final class GtidOrder implements CommitOrder {
   private long maker;
 
   private long primary;
+
+  /** The second in which the commit being read was made. */
+  private long madeAt;
+
   private String file;
   private boolean afterRestart;
   private boolean passingOver;
@@ -42,6 +46,9 @@ final class GtidOrder implements CommitOrder {
   /** What it asks of its binlog, and what it learns for later feeds. */
   interface Notes {
     GtidPlace startOf(String file);
+
+    /** The second in which the member's table of markers was last made, or 0. */
+    long loadedAt();
 
     void place(GtidPlace place);
 
@@ -124,7 +131,8 @@ final class GtidOrder implements CommitOrder {
   }
 
   @Override
-  public void madeBy(long serverId) {
+  public void madeBy(long serverId, long second) {
+    madeAt = second;
     maker = serverId;
   }
 
@@ -190,7 +198,9 @@ final class GtidOrder implements CommitOrder {
   private List<Commit> count(Logged commit) {
     if (counted.contains(commit.gtid)) {
       // MariaDB can log a GTID twice. The second has no count, so it bars what follows.
-      if (commit.unread != null || commit.hasStatements || !commit.changes.isEmpty()) {
+      // But a member that was loaded from a dump rightly applies the commits since that again.
+      boolean writes = commit.unread != null || commit.hasStatements || !commit.changes.isEmpty();
+      if (writes && madeAt > notes.loadedAt()) {
         notes.lacksRows(
             Reign.end(counted.size()) + 1, new Unread(commit.gtid, Doubt.REPEATED_GTID, true));
       }

@@ -2,8 +2,6 @@ package io.ledgerwatch.mariadb.replica;
 
 import io.ledgerwatch.mariadb.binlog.BinlogEvent;
 import io.ledgerwatch.mariadb.binlog.Gtid;
-import io.ledgerwatch.mariadb.server.Product;
-import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -19,21 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 record GtidPlace(
     String file, long offset, GtidSet before, boolean afterRestart, @Nullable Gtid first) {
-  private static final long FILE_START = 4;
+  static final long FILE_START = 4;
   private static final int HEAD_EVENTS = 4;
 
-  /** The start of a file. MySQL leaves out of its head the commits that came with a clone. */
-  static GtidPlace startOf(Connection connection, Product product, String file)
-      throws SQLException {
-    String purged =
-        product == Product.MYSQL
-            ? Sql.text(connection, "SELECT @@global.gtid_purged").orElse("")
-            : "";
-    return startOf(connection, file, purged);
-  }
-
-  /** The same, with these commits added to those that its head lists. */
-  static GtidPlace startOf(Connection connection, String file, String more) throws SQLException {
+  /** The start of a file, after the commits that its head lists. */
+  static GtidPlace startOf(Connection connection, String file) throws SQLException {
     List<BinlogEvent> head = BinlogEvent.list(connection, file, FILE_START, HEAD_EVENTS);
     String listed =
         head.stream()
@@ -42,10 +30,10 @@ record GtidPlace(
             .orElseThrow(() -> new SQLException(file + " does not list the GTIDs before it"))
             .info();
     return new GtidPlace(
-        file,
-        FILE_START,
-        GtidSet.parse(listed + "," + more),
-        !BinlogEvent.showRotation(head, file),
-        null);
+        file, FILE_START, GtidSet.parse(listed), !BinlogEvent.showRotation(head, file), null);
+  }
+
+  GtidPlace alsoAfter(GtidSet unlisted) {
+    return new GtidPlace(file, offset, before.with(unlisted), afterRestart, first);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** The commits that a server has. One thread uses it. */
@@ -20,8 +21,12 @@ public final class GtidSet {
 
   /** What a server has now. */
   public static GtidSet executed(Connection connection, Product product) throws SQLException {
+    return parse(executedText(connection, product));
+  }
+
+  static String executedText(Connection connection, Product product) throws SQLException {
     String variable = product.either("gtid_binlog_state", "gtid_executed");
-    return parse(Sql.text(connection, "SELECT @@global." + variable).orElse(""));
+    return Sql.text(connection, "SELECT @@global." + variable).orElse("").replace("\n", "");
   }
 
   /** Reads {@code uuid:1-5:7:tag:1,uuid:3} or {@code [0-1-5,0-2-9]}. Its parts may overlap. */
@@ -50,6 +55,35 @@ public final class GtidSet {
     origins.forEach((origin, intervals) -> copy.origins.put(origin, new TreeMap<>(intervals)));
     copy.size = size;
     return copy;
+  }
+
+  GtidSet with(GtidSet other) {
+    GtidSet both = copy();
+    other.origins.forEach(
+        (origin, intervals) -> intervals.forEach((first, last) -> both.add(origin, first, last)));
+    return both;
+  }
+
+  GtidSet without(GtidSet other) {
+    GtidSet rest = copy();
+    other.origins.forEach(
+        (origin, intervals) ->
+            intervals.forEach((first, last) -> rest.remove(origin, first, last)));
+    return rest;
+  }
+
+  /** Once they are added, the numbers lie within one interval, of which the ends stay. */
+  private void remove(String origin, long first, long last) {
+    add(origin, first, last);
+    Map.Entry<Long, Long> around = Objects.requireNonNull(intervals(origin).floorEntry(first));
+    intervals(origin).remove(around.getKey());
+    size -= around.getValue() - around.getKey() + 1;
+    if (around.getKey() < first) {
+      add(origin, around.getKey(), first - 1);
+    }
+    if (around.getValue() > last) {
+      add(origin, last + 1, around.getValue());
+    }
   }
 
   /** It rises with every commit: by one, but for the first of a MariaDB server that is promoted. */
@@ -109,11 +143,14 @@ public final class GtidSet {
 
   /** Whether one of MariaDB's leaves out numbers of its domain. */
   boolean isSkippedBy(Gtid next) {
-    return next.hasDomain()
-        && next.number() > 1
-        && origins.keySet().stream()
-            .map(origin -> new Gtid(origin, next.number() - 1))
-            .noneMatch(before -> before.isIn(next.domain()) && contains(before));
+    return next.hasDomain() && next.number() > 1 && !reaches(next.previous());
+  }
+
+  /** Whether any server of MariaDB's domain has come as far as this number. */
+  boolean reaches(Gtid gtid) {
+    return origins.keySet().stream()
+        .map(origin -> new Gtid(origin, gtid.number()))
+        .anyMatch(any -> any.isIn(gtid.domain()) && contains(any));
   }
 
   NavigableMap<Long, Long> intervals(String origin) {

@@ -35,6 +35,11 @@ public final class ServerTokens {
     return life.substring(0, life.lastIndexOf(LOADED));
   }
 
+  /** The second in which that life's table of markers was made, or 0. */
+  public static long loadedAt(String life) {
+    return Long.parseLong(life.substring(life.lastIndexOf(LOADED) + LOADED.length()));
+  }
+
   /** Asks on a connection that is one of {@code all}. */
   public static CopyState of(
       Connection connection, Connections all, Database database, List<Long> breaks)

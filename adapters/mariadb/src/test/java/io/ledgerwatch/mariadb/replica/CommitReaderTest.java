@@ -17,11 +17,11 @@ class CommitReaderTest {
   @Test
   void anUnknownEventIsPassedOverOnlyIfTheServerAllowsThat() {
     GtidPlace start = new GtidPlace("first", 4, GtidSet.parse(""), false, null);
-    GtidNotes notes = new GtidNotes(file -> start, new Reigns());
+    GtidNotes notes = new GtidNotes(file -> start, () -> 0, new Reigns());
     Database bank = new Database(Product.MARIADB, "bank");
     CommitReader reader =
         new CommitReader(
-            () -> new CommitEvents(bank, (table, map) -> Optional.empty()),
+            place -> new CommitEvents(bank, (table, map) -> Optional.empty()),
             new GtidOrder(start, 0, GroupNumbers.NO_GROUP, notes, () -> 0),
             CommitReader.Prepares.NONE);
     EventHeaderV4 header = new EventHeaderV4();

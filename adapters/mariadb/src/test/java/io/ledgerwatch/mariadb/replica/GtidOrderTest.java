@@ -1,7 +1,6 @@
 package io.ledgerwatch.mariadb.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ledgerwatch.api.StoreException;
@@ -9,7 +8,6 @@ import io.ledgerwatch.mariadb.binlog.CommitEvents;
 import io.ledgerwatch.mariadb.binlog.Gtid;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.Product;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -79,28 +77,15 @@ class GtidOrderTest {
   @Test
   void primariesThatTakeTurnsKeepTheirOrderHoweverFastTheBinlogIsRead() {
     open("g:1-10", ONE_PRIMARY);
-    order.madeBy(1);
+    order.madeBy(1, 0);
     log("g:", 11);
-    order.madeBy(2);
+    order.madeBy(2, 0);
     log("g:", 1_000_002, 1_000_001);
-    order.madeBy(1);
+    order.madeBy(1, 0);
     log("g:", 13, 12);
     idle(3);
 
     assertThat(names()).containsExactly("g:11", "g:1000001", "g:1000002", "g:12", "g:13");
-  }
-
-  @Test
-  @KnownIssue(
-      value = "GTIDs that are added to gtid_purged in mid-run shift a member's positions",
-      failsWith = "commits are missing before log")
-  void gtidsThatAreOnlyDeclaredPurgedAreNoMissingCommits() {
-    open("a:1-10", GroupNumbers.NO_GROUP);
-    log("a:", 11);
-    assertThatCode(() -> rotate("a:1-11,old:1-3", false)).doesNotThrowAnyException();
-    log("a:", 12);
-
-    assertThat(names()).containsExactly("a:11", "a:12");
   }
 
   @Test
@@ -137,23 +122,11 @@ class GtidOrderTest {
     assertThat(names()).containsExactly("0-1-15", "0-2-16");
   }
 
-  @Test
-  @KnownIssue(
-      value = "a MariaDB replica that is reloaded without its binlog state loses its positions",
-      failsWith = "is not sorted.*group was:\\s+\\[11012182L, 7010940L]")
-  void positionsRiseThoughAReloadForgetsAnEarlierSource() {
-    open("[0-9-500,0-1-600]", GroupNumbers.NO_GROUP);
-    log("0-1-", 601);
-    open("[0-1-700]", GroupNumbers.NO_GROUP);
-    log("0-1-", 701);
-
-    assertThat(positions).isSorted();
-  }
-
   private void open(String before, GroupNumbers group) {
     GtidPlace start = new GtidPlace("first", 4, GtidSet.parse(before), false, null);
     long after = Reign.end(group.filled(start.before()).size());
-    order = new GtidOrder(start, after, group, new GtidNotes(heads::get, reigns), nanos::get);
+    order =
+        new GtidOrder(start, after, group, new GtidNotes(heads::get, () -> 0, reigns), nanos::get);
   }
 
   private void rotate(String before, boolean restarted) {

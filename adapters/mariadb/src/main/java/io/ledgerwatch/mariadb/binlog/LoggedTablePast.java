@@ -1,0 +1,97 @@
+package io.ledgerwatch.mariadb.binlog;
+
+import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.StartNote;
+import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.SqlTable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/**
+ * A table's past around a place in a binlog, from the statements that altered it. Such a statement
+ * says where a column goes and not where it was, so it only tells which known order still applies.
+ */
+record LoggedTablePast(
+    Connections connections, Database database, SqlTable table, CommitReader.Place rows)
+    implements TablePast {
+  private static final long FILE_START = 4;
+  private static final int EVENTS_PER_QUERY = 5000;
+  private static final String OF_A_COLUMN =
+      "\\b(?!\\s+(INDEX|KEY|UNIQUE|PRIMARY|FOREIGN|FULLTEXT|CONSTRAINT|CHECK|PARTITION|DEFAULT)\\b)";
+  private static final Pattern ALTERATION =
+      Pattern.compile("(?is)\\b(ALTER|RENAME|CREATE)\\b.*?\\bTABLES?\\b");
+  private static final Pattern MOVE =
+      Pattern.compile("(?is)\\b(RENAME|CHANGE|MODIFY\\b.*\\b(FIRST|AFTER))\\b");
+  private static final Pattern ADDITION = Pattern.compile("(?i)\\bADD" + OF_A_COLUMN);
+  private static final Pattern REMOVAL = Pattern.compile("(?i)\\bDROP" + OF_A_COLUMN);
+
+  @Override
+  public List<Column> now() {
+    return connections.call(on -> Column.all(on, database, database.label(table)));
+  }
+
+  @Override
+  public Optional<StartingColumns> atStart() {
+    return table == SqlTable.ACCOUNT
+        ? connections.call(on -> StartingColumns.noted(on, database))
+        : Optional.empty();
+  }
+
+  /** True, too, if the binlog no longer reaches back to the run's start. */
+  @Override
+  public boolean reorderedBefore() {
+    List<String> files = connections.call(Binlog::files);
+    List<String> between = new ArrayList<>();
+    long end = rows.offset();
+    for (int i = files.indexOf(rows.file()); i >= 0; i--, end = Long.MAX_VALUE) {
+      List<String> statements = alterations(files.get(i), FILE_START, end);
+      Collections.reverse(statements);
+      for (String statement : statements) {
+        if (StartNote.COLUMNS.isMadeBy(statement, database)) {
+          return mayReorder(between);
+        }
+        between.add(statement);
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public boolean reorderedSince() {
+    List<String> since = alterations(rows.file(), rows.offset(), Long.MAX_VALUE);
+    List<String> files = connections.call(Binlog::files);
+    for (String file : files.subList(files.indexOf(rows.file()) + 1, files.size())) {
+      since.addAll(alterations(file, FILE_START, Long.MAX_VALUE));
+    }
+    return mayReorder(since);
+  }
+
+  /** Additions alone keep the order of the other columns, and so do removals alone. */
+  private boolean mayReorder(List<String> statements) {
+    Pattern name =
+        Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(database.label(table)) + "(?!\\w)");
+    String all = String.join(";", statements.stream().filter(name.asPredicate()).toList());
+    return MOVE.matcher(all).find()
+        || (ADDITION.matcher(all).find() && REMOVAL.matcher(all).find());
+  }
+
+  private List<String> alterations(String file, long from, long to) {
+    List<String> found = new ArrayList<>();
+    for (long next = from; next < to; ) {
+      long offset = next;
+      List<BinlogEvent> events =
+          connections.call(on -> BinlogEvent.list(on, file, offset, EVENTS_PER_QUERY));
+      events.stream()
+          .filter(event -> event.start() < to && event.type().equals("Query"))
+          .map(BinlogEvent::info)
+          .filter(ALTERATION.asPredicate())
+          .filter(statement -> statement.contains(database.name()))
+          .forEach(found::add);
+      next = events.size() < EVENTS_PER_QUERY ? to : events.get(events.size() - 1).end();
+    }
+    return found;
+  }
+}

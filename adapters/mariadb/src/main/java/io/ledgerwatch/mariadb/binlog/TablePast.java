@@ -1,0 +1,23 @@
+package io.ledgerwatch.mariadb.binlog;
+
+import java.util.List;
+import java.util.Optional;
+
+/** What can be found out about the table of some logged rows. Each answer may ask the server. */
+public interface TablePast {
+  List<Column> now();
+
+  default Optional<StartingColumns> atStart() {
+    return Optional.empty();
+  }
+
+  /** Whether its columns may have changed places between the run's start and those rows. */
+  default boolean reorderedBefore() {
+    return false;
+  }
+
+  /** The same, between those rows and now. */
+  default boolean reorderedSince() {
+    return false;
+  }
+}
