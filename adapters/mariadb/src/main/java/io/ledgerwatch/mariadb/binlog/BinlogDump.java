@@ -78,7 +78,7 @@ record BinlogDump(String file, long offset, Events events) implements ClientMess
       ClientMessage message,
       Consumer<String> redirect)
       throws IOException {
-    Backlog backlog = new Backlog();
+    UnreadEvents backlog = new UnreadEvents();
     while (true) {
       long asked = System.nanoTime();
       byte[] packet = reader.readPacket(false);

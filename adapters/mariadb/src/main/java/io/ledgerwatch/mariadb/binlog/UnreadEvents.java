@@ -1,7 +1,7 @@
 package io.ledgerwatch.mariadb.binlog;
 
 /** Tells from the sizes and times of a stream's reads whether its reader has caught up. */
-final class Backlog {
+final class UnreadEvents {
   /** A read that takes this long has waited for the server, or has decrypted a record of TLS. */
   private static final long SLOW_NANOS = 100_000;
 

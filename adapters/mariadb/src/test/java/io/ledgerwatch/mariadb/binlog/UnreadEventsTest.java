@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class BacklogTest {
+class UnreadEventsTest {
   @Test
   void slowDecryptionOfFullRecordsIsNoWaitForTheServer() {
-    Backlog backlog = new Backlog();
+    UnreadEvents backlog = new UnreadEvents();
     for (int event = 1; event <= 640; event++) {
       assertThat(backlog.isEmptyAfter(256, event % 64 == 0 ? 900_000 : 500)).isFalse();
     }
