@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.launch;
 
+import io.ledgerwatch.cli.fleet.Attempts;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
@@ -51,6 +52,7 @@ public final class Launcher {
 
   private final Plan plan;
   private final boolean keepStore;
+  private final long startedAtNanos = System.nanoTime();
   private volatile ReportFiles files;
   private final List<View> views = new ArrayList<>();
   private Optional<Report> earlier = Optional.empty();
@@ -142,7 +144,34 @@ public final class Launcher {
       LOG.error("The launcher failed", failure);
       objections.add(new Reason(ReasonCode.INTERNAL_ERROR, "The launcher failed: " + failure));
     }
-    return RunVerdict.requireWritten(conclude(deployment, objections, interrupt), files);
+    Report report = conclude(deployment, objections, interrupt);
+    if (plan.fleet() != null
+        && !interrupt.happened()
+        && ownsFolder.getAsBoolean()
+        && Files.notExists(deployment.folder().ended())) {
+      noteAttempt(deployment, report);
+    }
+    return RunVerdict.requireWritten(report, files);
+  }
+
+  private void noteAttempt(Deployment deployment, Report report) {
+    Attempts latest =
+        new Attempts(
+            report.transfers().verified(),
+            Duration.ofNanos(System.nanoTime() - startedAtNanos).toMillis());
+    Duration longest =
+        plan.duration()
+            .minusMillis(Math.min(report.progress().loadMillis(), plan.duration().toMillis()))
+            .plus(plan.pass().maxPause())
+            .plus(RunSpec.FLEET_START_UP);
+    try {
+      if (Attempts.note(deployment.folder(), latest, watch != null, longest)) {
+        reporter().note("The run has not moved on since this host last gave up, so this folder has ended.");
+      }
+    } catch (IOException e) {
+      // A full disk must not take the place of the verdict.
+      LOG.warn("This start could not be noted", e);
+    }
   }
 
   private Report conclude(Deployment deployment, List<Reason> objections, Interrupt interrupt) {

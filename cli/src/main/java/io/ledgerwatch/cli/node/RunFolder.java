@@ -127,6 +127,11 @@ public record RunFolder(Path root, Path way) {
     return state().resolve("arrived");
   }
 
+  /** Tells of the starts of a fleet's host that ended with no verdict. */
+  public Path attempts() {
+    return state().resolve("attempts.json");
+  }
+
   /** Holds the mark of the run for which this host has claimed a real store's prefix. */
   public Path claimed() {
     return state().resolve("claimed");
