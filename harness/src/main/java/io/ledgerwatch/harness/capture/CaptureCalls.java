@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * The calls that hand out audit work. A refusal's code is the kind of the store's exception. A call
  * about spread pieces ends with their {@link SpreadScans.Terms}.
  */
-final class CaptureCalls {
+public final class CaptureCalls {
   /** A copy; answered with its newest position. */
   static final Method NEWEST = new Method("audit.newest");
 
@@ -136,7 +136,7 @@ final class CaptureCalls {
     return write(new Out(), tally);
   }
 
-  static Out write(Out out, PieceTally tally) {
+  public static Out write(Out out, PieceTally tally) {
     write(out, tally.rows())
         .fixed(tally.weight())
         .fixed(tally.unreceipted())
@@ -151,7 +151,7 @@ final class CaptureCalls {
         .unsigned(slots.forged());
   }
 
-  static PieceTally pieceTally(In in) {
+  public static PieceTally pieceTally(In in) {
     return new PieceTally(
         tally(in),
         in.fixed(),

@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.check;
 
+import java.util.Objects;
+import java.util.NavigableMap;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Ledger;
@@ -41,6 +43,9 @@ import java.util.stream.Stream;
 public final class Audit {
   private static final int MARKS_HANDED_ON = 256;
 
+  /** All of the latest are handed on, so that a successor finds the auditors' tallies of them. */
+  private static final int LATEST_MARKS = 64;
+
   /** Beyond these, rows are not kept for a log group that is away, or no new ones would fit. */
   private static final int UNCLEARED_WINDOWS = 20;
 
@@ -60,6 +65,8 @@ public final class Audit {
   private final Map<String, CopyAudit> copies = new LinkedHashMap<>();
   private final LedgerAudit ledger;
   private final SnapshotPeriod snapshotPeriod;
+  private final Takeover takeover;
+  private final Handover handover;
 
   /** Windows that wait out the plan's delay. */
   private final Deque<Window> delayed = new ArrayDeque<>();
@@ -76,8 +83,10 @@ public final class Audit {
       Ledger log,
       Auditors auditors,
       FactKeeper keeper,
-      Progress from,
+      Takeover takeover,
       IntSupplier heartbeatsSent) {
+    Progress from = takeover.from();
+    this.takeover = takeover;
     this.scope = new ClosableLoop(loop);
     this.auditors = auditors;
     this.layout = auditors.layout();
@@ -97,7 +106,7 @@ public final class Audit {
     PartAudit parts = new PartAudit(windows, this::advance);
     ledger =
         new LedgerAudit(
-            scope, auditors, windows, keeper, from, spec.slots(), heartbeatsSent, this::advance);
+            scope, auditors, windows, keeper, takeover.ledgers(), spec.slots(), heartbeatsSent, this::advance);
     balances =
         new LoggedBalances(
             scope, auditors, windows, keeper, log, ledger, heartbeatsSent, spec.maxPause());
@@ -125,6 +134,7 @@ public final class Audit {
         new LoggedSlots(scope, auditors, windows, keeper, log, ledger, heartbeatsSent);
     SlotBridge bridge = new SlotBridge(scope, spec, log, this::advance);
     slots = new SlotAudit(scope, auditors, windows, keeper, ledger, logged, bridge, this::isQuiet);
+    handover = new Handover(windows, copies, ledger, keeper);
   }
 
   public void close() {
@@ -161,17 +171,31 @@ public final class Audit {
         .of(copies, ledger.joined(), ledger.furthest());
   }
 
-  /** Ends windows at the heartbeats that the previous leader sent and did not verify. */
+  /**
+   * Ends windows at the heartbeats that the previous leader sent and did not verify, and makes the
+   * checks on what it had read of them.
+   */
   public void inherit(List<WindowEnd> marks) {
-    for (WindowEnd mark : marks) {
-      add(
-          new Window(
-              mark.heartbeat(),
-              scope.nanoTime() - Duration.ofMillis(mark.ageMillis()).toNanos(),
-              0,
-              mark.snapshot()),
-          false);
+    NavigableMap<Long, Long> ages = new TreeMap<>(Map.of(Long.MAX_VALUE, 0L));
+    marks.forEach(mark -> ages.put(mark.heartbeat().ordinal(), mark.ageMillis()));
+    for (Takeover.Step step : takeover.steps()) {
+      PassedWindow passed = step.window();
+      long age = ages.ceilingEntry(passed.ordinal()).getValue();
+      Window window = inherit(new WindowEnd(passed.heartbeat(), passed.snapshot(), age));
+      // The progress can move only to where the ledger check was saved.
+      window.common = passed.common() || ledger.isSavedAt(window);
+      lastCommon = window.common ? window.ordinal() : lastCommon;
+      windows.add(delayed.remove());
+      step.reads().forEach((copy, read) -> Objects.requireNonNull(copies.get(copy)).recall(window, read));
     }
+    marks.forEach(this::inherit);
+  }
+
+  private Window inherit(WindowEnd mark) {
+    long markedAt = scope.nanoTime() - Duration.ofMillis(mark.ageMillis()).toNanos();
+    Window window = new Window(mark.heartbeat(), markedAt, 0, mark.snapshot());
+    add(window, false);
+    return window;
   }
 
   /** Ends a window at an acknowledged heartbeat, and says whether it was a new one. */
@@ -234,6 +258,7 @@ public final class Audit {
       // A suspicion must be in the facts before the progress that a new leader starts from.
       judgeReads();
       verify();
+      handover.advance();
       doubts.advance(copy -> cleared(copy).ordinal());
     } else if (isQuiet()) {
       Window end = verifiable();
@@ -245,7 +270,7 @@ public final class Audit {
     List<Window> all = Stream.concat(windows.unverified().stream(), delayed.stream()).toList();
     int stride = 1 + all.size() / MARKS_HANDED_ON;
     return IntStream.range(0, all.size())
-        .filter(i -> i % stride == 0 || all.get(i).snapshot)
+        .filter(i -> i % stride == 0 || all.get(i).snapshot || all.size() - i <= LATEST_MARKS)
         .mapToObj(all::get)
         .map(
             window ->

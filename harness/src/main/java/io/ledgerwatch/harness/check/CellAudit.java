@@ -109,7 +109,7 @@ final class CellAudit {
       Loop loop,
       Auditors auditors,
       Windows windows,
-      Join.State from,
+      NavigableMap<Long, Join.State> from,
       IntSupplier heartbeatsSent,
       Bookkeeping fences,
       Consumer<Set<Long>> suspected) {
@@ -120,13 +120,12 @@ final class CellAudit {
     this.heartbeatsSent = heartbeatsSent;
     this.fences = fences;
     this.suspected = suspected;
-    cursor = new ReceiptCursor(loop, auditors.layout(), windows);
+    cursor = new ReceiptCursor(loop, auditors.layout(), windows, from.lastKey());
     cleared = cursor.at();
     furthest = cleared;
     orderedAt = loop.nanoTime() - WIDE_PERIOD_NANOS;
-    Join.State own = from.of(this::holds, cell == 0);
-    saved.put(cleared, own);
-    decided = own.floors();
+    from.forEach((window, state) -> saved.put(window, state.of(this::holds, cell == 0)));
+    decided = saved.lastEntry().getValue().floors();
   }
 
   long joined() {

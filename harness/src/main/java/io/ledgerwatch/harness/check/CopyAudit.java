@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.check;
 
+import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Heartbeat;
@@ -124,6 +125,27 @@ final class CopyAudit {
         .reduce(historyThrough(), Math::min);
   }
 
+  /** Checks the next window by an earlier leader's tallies. Nothing may have been read yet. */
+  void recall(Window window, PassedWindow.Read read) {
+    Layout layout = reader.auditors().layout();
+    reach(window, read.through());
+    checked = window;
+    Piece history = Piece.history(copy, KeyRange.ALL, read.after(), position);
+    checks.history(copy, window, new TalliedRead(layout.split(history), read.history()));
+    if (read.snapshot() != null) {
+      snapped = window;
+      Piece accounts = Piece.snapshot(copy, KeyRange.table(Keys.ACCOUNTS), position);
+      checks.snapshot(copy, window, new TalliedRead(layout.split(accounts), read.snapshot()));
+    }
+  }
+
+  private void reach(Window window, long own) {
+    window.positions.put(copy, own);
+    found = window.ordinal();
+    position = own;
+    anchor = window.heartbeat;
+  }
+
   /** Makes the checks that can be made, and starts the reads that may start. */
   void advance() {
     while (!unchecked.isEmpty() && unchecked.element().reading != null) {
@@ -186,14 +208,12 @@ final class CopyAudit {
       // next.
       if (own != null && own > position) {
         unchecked.add(new Stretch(window, position));
-        window.positions.put(copy, own);
         if (window.snapshot) {
           unsnapped.add(window);
         }
-        makeUpSnapshot(window);
-        found = window.ordinal();
-        position = own;
-        anchor = window.heartbeat;
+        long before = found;
+        reach(window, own);
+        makeUpSnapshot(before, window);
       }
     }
     finding = false;
@@ -204,11 +224,11 @@ final class CopyAudit {
    * A follower that applies several heartbeats at once shows only one of them. Progress needs a
    * snapshot that all copies have, so the others take one where it can.
    */
-  private void makeUpSnapshot(Window shown) {
+  private void makeUpSnapshot(long before, Window shown) {
     if (!reader.auditors().layout().mayGroup(copy)) {
       return;
     }
-    for (Window passed : windows.after(found)) {
+    for (Window passed : windows.after(before)) {
       if (passed.ordinal() < shown.ordinal() && passed.snapshot) {
         missed = missed != null && missed.common ? missed : passed;
         windows.keepSpares();

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.check;
 
+import java.util.NavigableMap;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.join.Join;
@@ -37,7 +38,7 @@ public final class LedgerAudit {
       Auditors auditors,
       Windows windows,
       FactKeeper keeper,
-      Progress from,
+      NavigableMap<Long, Join.State> saved,
       int slots,
       IntSupplier heartbeatsSent,
       Runnable moved) {
@@ -54,12 +55,12 @@ public final class LedgerAudit {
               loop,
               auditors,
               windows,
-              from.join(),
+              saved,
               heartbeatsSent,
               bookkeeping.get(),
               this::noteSuspects));
     }
-    past = new ReceiptMemory(loop, auditors, windows, from.join().transfers() == 0, moved);
+    past = new ReceiptMemory(loop, auditors, windows, saved.lastKey(), saved.lastEntry().getValue().transfers() == 0, moved);
   }
 
   /** The last window whose receipts every cell has joined. */

@@ -33,13 +33,13 @@ final class ReceiptCursor {
   private long at;
   private boolean stranded;
 
-  ReceiptCursor(Loop loop, Layout layout, Windows windows) {
+  ReceiptCursor(Loop loop, Layout layout, Windows windows, long after) {
     this.loop = loop;
     this.layout = layout;
     this.windows = windows;
     preferred =
         Stream.concat(layout.members().stream(), layout.copies().stream()).distinct().toList();
-    at = windows.verified().ordinal();
+    at = after;
   }
 
   /** The last window whose receipts have been taken. */

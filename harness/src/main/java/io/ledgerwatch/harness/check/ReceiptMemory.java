@@ -21,12 +21,12 @@ final class ReceiptMemory {
   private boolean fetching;
 
   ReceiptMemory(
-      Loop loop, Auditors auditors, Windows windows, boolean fromTheStart, Runnable moved) {
+      Loop loop, Auditors auditors, Windows windows, long after, boolean fromTheStart, Runnable moved) {
     this.loop = loop;
     this.auditors = auditors;
     this.moved = moved;
     needed = !auditors.layout().repliesHavePositions() || auditors.layout().isSharded();
-    cursor = new ReceiptCursor(loop, auditors.layout(), windows);
+    cursor = new ReceiptCursor(loop, auditors.layout(), windows, after);
     kept = RecentReceipts.withinTheHeap(fromTheStart);
   }
 

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.facts;
 
+import io.ledgerwatch.harness.check.PassedWindows;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.ledgerwatch.audit.Reason;
@@ -44,6 +45,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = Outages.class, name = "outages"),
   @JsonSubTypes.Type(value = Deeds.class, name = "deeds"),
   @JsonSubTypes.Type(value = WindowEnds.class, name = "window-ends"),
+  @JsonSubTypes.Type(value = PassedWindows.class, name = "passed-windows"),
 })
 public interface Part<P extends Part<P>> {
   /** What both know. The order of merges makes no difference, and nor does a repeat. */

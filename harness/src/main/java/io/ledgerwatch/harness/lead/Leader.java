@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.lead;
 
+import io.ledgerwatch.harness.check.PassedWindows;
+import io.ledgerwatch.harness.check.Takeover;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
@@ -378,13 +380,14 @@ public final class Leader {
         || work.audit.progress().window() < progress.window()
         || (work.audit.ledger().isStranded() && keeper.facts().clean())) {
       OwnSnapshots store = new OwnSnapshots(tools.store());
+      // After a fork, the saved ends and tallies may be of either history.
+      Facts usable = heartbeats.fork() == null ? keeper.facts() : Facts.NONE;
+      Takeover takeover = Takeover.of(progress, usable.part(PassedWindows.NONE));
       Audit audit =
           new Audit(
-              scope, spec, store, tools.ledger(), auditors, keeper, progress, heartbeats::sent);
+              scope, spec, store, tools.ledger(), auditors, keeper, takeover, heartbeats::sent);
       Exhibit.Fork fork = resume ? heartbeats.fork() : null;
-      // After a fork, the saved ends may be of either history.
-      WindowEnds saved =
-          heartbeats.fork() == null ? keeper.facts().part(WindowEnds.NONE) : WindowEnds.NONE;
+      WindowEnds saved = usable.part(WindowEnds.NONE);
       audit.inherit(
           saved.among(marks()).stream()
               .filter(mark -> fork == null || !fork.builtOn().lacks(mark.heartbeat()))

@@ -1,5 +1,10 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.store.Plant;
+import io.ledgerwatch.harness.sim.store.Bug;
+import io.ledgerwatch.harness.check.PassedWindows;
+import java.util.stream.Stream;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.ForwardingStore;
@@ -14,17 +19,51 @@ import org.junit.jupiter.api.Test;
 
 /** The auditors restart late in the load. The next leader must not read its first seconds again. */
 class RereadSimulationTest {
+  private static final String HANDED_ON = "passed windows were handed on";
+
   @Test
   void theNextLeaderGoesOnWhereTheLastWas() {
     Schedules.requireAllHold(1, Schedules.withNoMode(seed -> new Takeover(seed, false)));
   }
 
   @Test
-  @KnownIssue(
-      value = "progress is one point for all copies, so one that is down holds it back",
-      failsWith = "old history was read again.*committed=[1-9].*PASS")
   void alsoWhileAnotherCopyIsDown() {
     Schedules.requireAllHold(1, Schedules.withNoMode(seed -> new Takeover(seed, true)));
+  }
+
+  @Test
+  void aBugOnEitherSideOfSuchATakeoverGetsItsCommit() {
+    assertThat(Schedules.requireAllHold(24, BugBesideAnAbsence::new)).containsKey(HANDED_ON);
+  }
+
+  /** The bug may be on the absent copy, among the commits that the new leader does not read. */
+  private static final class BugBesideAnAbsence extends BugSchedule {
+    BugBesideAnAbsence(long seed) {
+      super(seed, drawn -> Specs.lasting(drawn, Duration.ofSeconds(22)));
+    }
+
+    @Override
+    void plan() {
+      troubled = false;
+      String absent = oneOf(List.of("replica-1", "follower"));
+      boolean early = world.chance(0.4);
+      Plant plant =
+          draw(
+              Stream.of(Bug.values()).filter(bug -> bug.place() == Bug.Place.COPY || !early).toList(),
+              early ? List.of(absent) : List.of("replica-2"),
+              1);
+      underLoad(500, 600, () -> cluster.copy(absent).goDown(20_000 * World.MILLISECOND));
+      underLoad(early ? 1000 : 15_000, early ? 8000 : 21_000, () -> arm(plant));
+      underLoad(
+          15_000,
+          17_000,
+          () -> {
+            if (everSaved.stream().anyMatch(one -> !one.facts().part(PassedWindows.NONE).windows().isEmpty())) {
+              world.mark(HANDED_ON);
+            }
+            leader().ifPresent(node -> faults.kill(node, 1000 * World.MILLISECOND));
+          });
+    }
   }
 
   private static final class Takeover extends RunSchedule {

@@ -78,7 +78,7 @@ public final class LedgerAnswers {
       if (view == null || search.wants(Cursor.START, view.records().base())) {
         older.add(search);
       } else {
-        search.read(view.records());
+        view.records().forEachBlock(search::wants, search::read);
         search.finish(view.closure());
       }
     }

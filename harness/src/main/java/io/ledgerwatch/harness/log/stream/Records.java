@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.log.stream;
 
+import java.util.function.Consumer;
+import java.util.function.BiPredicate;
 import io.ledgerwatch.harness.log.format.Cursor;
 import io.ledgerwatch.harness.log.format.Decoder;
 import io.ledgerwatch.harness.log.format.LogEntry;
@@ -84,6 +86,20 @@ public final class Records {
       blocks.get(i).writeFrom(start, out);
     }
     return new LogEntry.Piece(stream, copy, from < base.offset() ? base : null, start, out.toIn());
+  }
+
+  /** Gives the records of each block that is wanted, by the cursors at its two ends. */
+  public void forEachBlock(BiPredicate<Cursor, Cursor> wanted, Consumer<LogEntry.Piece> sink) {
+    for (int i = 0; i < blocks.size(); i++) {
+      Block block = blocks.get(i);
+      Cursor start = block.start();
+      // The last is always given, as it leads to the end of the stream.
+      if (i + 1 == blocks.size() || wanted.test(start, blocks.get(i + 1).start())) {
+        Out out = new Out(block.size());
+        block.writeFrom(start.offset(), out);
+        sink.accept(new LogEntry.Piece(stream, true, start, start.offset(), out.toIn()));
+      }
+    }
   }
 
   /**

@@ -1,0 +1,81 @@
+package io.ledgerwatch.harness.check;
+
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Keeps the {@link PassedWindows} in the facts up to date, for the next leader. */
+final class Handover {
+  /** A new leader reads fewer windows than this in moments, so they are not worth saving. */
+  private static final int LEAST_WINDOWS = 32;
+
+  /** Every auditor writes its facts whole, a few times a second. */
+  private static final long MOST_BYTES = 2 << 20;
+
+  private final Windows windows;
+  private final Map<String, CopyAudit> copies;
+  private final LedgerAudit ledger;
+  private final FactKeeper keeper;
+  private long lookedAt;
+
+  Handover(Windows windows, Map<String, CopyAudit> copies, LedgerAudit ledger, FactKeeper keeper) {
+    this.windows = windows;
+    this.copies = copies;
+    this.ledger = ledger;
+    this.keeper = keeper;
+  }
+
+  /** Saves the work up to the last snapshot that the ledger check has cleared, if that is new. */
+  void advance() {
+    long verified = windows.verified().ordinal();
+    PassedWindows saved = keeper.facts().part(PassedWindows.NONE);
+    if (!saved.windows().isEmpty() && saved.verified() < verified) {
+      keeper.learn(Facts.of(new PassedWindows(verified, List.of(), List.of())));
+    }
+    long cleared = ledger.cleared();
+    Window end =
+        windows.reach(
+            window -> window.isSound() && window.ordinal() <= cleared,
+            window -> !window.snapshots.isEmpty() && ledger.isSavedAt(window));
+    if (end.ordinal() > Math.max(lookedAt, verified + LEAST_WINDOWS)) {
+      lookedAt = end.ordinal();
+      save(end);
+    }
+  }
+
+  private void save(Window end) {
+    List<PassedWindow> passed = new ArrayList<>();
+    for (Window window : windows.unverified()) {
+      if (window.ordinal() <= end.ordinal()) {
+        passed.add(PassedWindow.of(window, reads(window)));
+      }
+    }
+    if (passed.stream().mapToLong(one -> one.tallies().length()).sum() <= MOST_BYTES) {
+      PassedWindows.Joined joined = PassedWindows.Joined.of(end, ledger.savedAt(end).orElseThrow());
+      keeper.learn(Facts.of(new PassedWindows(windows.verified().ordinal(), passed, List.of(joined))));
+    }
+  }
+
+  /** A history with a gap is left out, so the next leader reads that copy again from there. */
+  private Map<String, PassedWindow.Read> reads(Window window) {
+    Map<String, PassedWindow.Read> reads = new HashMap<>();
+    copies.forEach(
+        (copy, audit) -> {
+          TalliedRead history = window.histories.getOrDefault(copy, TalliedRead.GAP);
+          TalliedRead snapshot = window.snapshots.get(copy);
+          if (!history.isGap() && window.ordinal() <= audit.checkedThrough()) {
+            reads.put(
+                copy,
+                new PassedWindow.Read(
+                    history.pieces().get(0).after(),
+                    window.own(copy),
+                    history.total(),
+                    snapshot == null ? null : snapshot.total()));
+          }
+        });
+    return reads;
+  }
+}
