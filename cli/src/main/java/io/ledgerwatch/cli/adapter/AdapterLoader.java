@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.adapter;
 
+import java.io.IOException;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreWrapper;
 import io.ledgerwatch.hosted.HostedAdapter;
@@ -85,12 +86,18 @@ public final class AdapterLoader {
 
   /**
    * The folder {@code adapters} beside the jar, or the folder of classes, that holds this class.
+   * It is named as the class path has it, since the real path may have a colon.
    */
   private static Path bundledFolder() {
     try {
       URL code = AdapterLoader.class.getProtectionDomain().getCodeSource().getLocation();
-      return Path.of(code.toURI()).resolveSibling("adapters");
-    } catch (URISyntaxException e) {
+      Path own = Path.of(code.toURI());
+      for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
+        Path named = Path.of(entry).toAbsolutePath();
+        own = Files.exists(named) && Files.isSameFile(named, own) ? named : own;
+      }
+      return own.resolveSibling("adapters");
+    } catch (URISyntaxException | IOException e) {
       throw new IllegalStateException(e);
     }
   }
