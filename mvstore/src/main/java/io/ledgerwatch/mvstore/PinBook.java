@@ -19,11 +19,10 @@ import java.util.concurrent.TimeUnit;
 final class PinBook {
   static final long UNPINNED = Long.MAX_VALUE;
   private static final int DELAY_TICKS = 5;
-  private static final long HINT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Map<String, Pin> pins = new HashMap<>();
   private final Deque<Long> recent = new ArrayDeque<>(Collections.nCopies(DELAY_TICKS, 0L));
-  private final Deque<Pin> hints = new ArrayDeque<>();
+  private long hinted = UNPINNED;
   private boolean everPinned;
 
   private record Pin(long version, long endNanos) {}
@@ -49,9 +48,16 @@ final class PinBook {
     }
   }
 
-  /** Holds a version for a moment. Hints are never passed on, so they cannot keep each other up. */
-  void hint(long version, long nowNanos) {
-    hints.add(new Pin(version, nowNanos + HINT_NANOS));
+  /**
+   * Holds a version until the next hint, or until this node has no pin left. A caller that has
+   * heard no node yet gives {@link #UNPINNED}, which is no news. Hints are never passed on, so they
+   * cannot keep each other up.
+   */
+  void hint(long version) {
+    if (version != UNPINNED) {
+      hinted = version;
+      recent.add(Math.min(recent.removeLast(), version));
+    }
   }
 
   /** The orders that would make this book again. */
@@ -73,8 +79,7 @@ final class PinBook {
    */
   long tick(long nowNanos) {
     pins.values().removeIf(pin -> pin.endNanos - nowNanos <= 0);
-    long hinted = hints.stream().mapToLong(Pin::version).min().orElse(UNPINNED);
-    hints.removeIf(hint -> hint.endNanos - nowNanos <= 0);
+    hinted = pins.isEmpty() ? UNPINNED : hinted;
     recent.remove();
     recent.add(everPinned ? Math.min(lowest(), hinted) : 0);
     return Collections.min(recent);

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class PinClient implements Pins, AutoCloseable {
   private static final Duration STRAGGLER_WAIT = Duration.ofMillis(200);
   private static final Duration RETRY = Duration.ofMillis(200);
+  private static final Duration LAST_HINT = Duration.ofMillis(1200);
   private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** A node that stays away gets no more than this many orders; hints cover the rest. */
@@ -29,6 +30,7 @@ final class PinClient implements Pins, AutoCloseable {
   private final Network network;
   private final ThreadLoop loop = new ThreadLoop("pins");
   private final List<Peer> peers;
+  private long orders;
 
   PinClient(Network network, List<String> nodes) {
     this.network = network;
@@ -57,16 +59,26 @@ final class PinClient implements Pins, AutoCloseable {
           long lowest = lowestPin();
           peers.forEach(peer -> peer.add(order, round, lowest));
           loop.schedule(STRAGGLER_WAIT, round::stopWaiting);
+          long number = ++orders;
+          loop.schedule(LAST_HINT, () -> hintIfLast(number));
         });
     return round.share;
   }
 
-  private long lowestPin() {
-    return fresh().stream().mapToLong(peer -> peer.lowestPin).min().orElse(PinBook.UNPINNED);
+  /** A hint tells of the pins before its order, and would hold them on if no other followed. */
+  private void hintIfLast(long order) {
+    if (order == orders) {
+      peers.stream().filter(peer -> !peer.busy).forEach(peer -> peer.send(lowestPin()));
+    }
   }
 
-  private List<Peer> fresh() {
-    long now = loop.nanoTime();
+  /** As of the latest answers, however long ago those came. */
+  private long lowestPin() {
+    long lastHeardAt = peers.stream().mapToLong(peer -> peer.heardAt).max().orElse(0);
+    return freshAt(lastHeardAt).stream().mapToLong(peer -> peer.lowestPin).min().orElse(PinBook.UNPINNED);
+  }
+
+  private List<Peer> freshAt(long now) {
     return peers.stream().filter(peer -> now - peer.heardAt < FRESH_NANOS).toList();
   }
 
@@ -93,7 +105,7 @@ final class PinClient implements Pins, AutoCloseable {
         return;
       }
       if (registered && (unanswered == 0 || !waiting)) {
-        share.complete(fresh().stream().mapToDouble(peer -> peer.share).max().orElse(0));
+        share.complete(freshAt(loop.nanoTime()).stream().mapToDouble(peer -> peer.share).max().orElse(0));
       } else if (unanswered == 0) {
         share.completeExceptionally(TableService.unavailable("no storage node took the pin"));
       }

@@ -219,7 +219,7 @@ public final class TableHost implements AutoCloseable {
   }
 
   private Out pin(In request) {
-    pins.hint(request.unsigned(), loop.nanoTime());
+    pins.hint(request.unsigned());
     pins.take(request, owner.numbering(), loop.nanoTime());
     return new Out().unsigned(pins.lowest()).fixed(Double.doubleToLongBits(Math.min(1, share())));
   }

@@ -43,21 +43,23 @@ class PinBookTest {
     order("audit", 900, 60);
     for (int tick = 1; tick <= 30; tick++) {
       if (tick % 3 == 0) {
-        book.hint(150, now);
+        book.hint(150);
       }
       assertThat(tick()).isLessThanOrEqualTo(150);
     }
+    book.hint(900);
     assertThat(afterSeconds(3)).isEqualTo(900);
   }
 
   @Test
-  @KnownIssue(
-      value = "a node that missed a pin collects past it if the next hint is two seconds late",
-      failsWith = "expected: 150L\\s+but was: 900L")
   void aNodeThatMissedAPinKeepsItsHistoryThoughTheNextHintIsLate() {
     order("audit", 900, 60);
-    book.hint(150, now);
+    book.hint(150);
     assertThat(afterSeconds(3)).isEqualTo(150);
+
+    book.hint(PinBook.UNPINNED);
+    assertThat(afterSeconds(3)).isEqualTo(150);
+    assertThat(afterSeconds(60)).isEqualTo(PinBook.UNPINNED);
   }
 
   @Test
