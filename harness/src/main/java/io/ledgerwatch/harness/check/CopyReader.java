@@ -41,6 +41,7 @@ public final class CopyReader {
   private static final Duration RETRY = Duration.ofMillis(200);
   private static final Duration LOOK_AGAIN = Duration.ofMillis(30);
   private static final Duration TOKEN_LIMIT = Duration.ofMillis(750);
+  private static final long LEAST_SPAN = 1024;
 
   private final ClosableLoop scope;
   private final Auditors auditors;
@@ -51,6 +52,9 @@ public final class CopyReader {
 
   /** The history in which the last heartbeat was found. */
   private String history = "";
+
+  /** How many positions one request for heartbeats may cover. */
+  private long span = Long.MAX_VALUE;
 
   private long answers;
   private long scanned;
@@ -123,7 +127,7 @@ public final class CopyReader {
             .newest(copy)
             .thenCompose(
                 newest ->
-                    shown(beats(after, newest), anchor, wanted)
+                    firstShown(after, newest, anchor, wanted)
                         .thenApply(all -> Map.entry(newest, all))),
         answer -> {
           Map<Heartbeat, Long> shown =
@@ -138,6 +142,30 @@ public final class CopyReader {
           }
         },
         failure -> scope.schedule(RETRY, again));
+  }
+
+  /**
+   * The heartbeats in the first part of a backlog that has any. A copy that keeps restarting may
+   * never serve all of it, so the part shrinks as requests fail, and grows as they are answered.
+   */
+  private CompletableFuture<Map<Heartbeat, Long>> firstShown(
+      long after, long newest, @Nullable Heartbeat anchor, Predicate<Heartbeat> wanted) {
+    long through = newest - after > span ? after + span : newest;
+    return shown(beats(after, through), anchor, wanted)
+        .whenComplete((shown, failure) -> adaptSpan(through - after, failure))
+        .thenCompose(
+            shown ->
+                shown.isEmpty() && through < newest
+                    ? firstShown(after, newest, anchor, wanted)
+                    : completedFuture(shown));
+  }
+
+  private void adaptSpan(long asked, @Nullable Throwable failure) {
+    if (failure == null) {
+      span = span > Long.MAX_VALUE / 2 ? Long.MAX_VALUE : 2 * span;
+    } else if (StoreException.of(failure).kind() == StoreException.Kind.UNAVAILABLE) {
+      span = Math.max(LEAST_SPAN, asked / 2);
+    }
   }
 
   /** Gives a gap for a snapshot that is gone, and of a history whatever is left. */

@@ -1,5 +1,12 @@
 package io.ledgerwatch.harness.check;
 
+import java.util.HashMap;
+import java.util.Map;
+import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.audit.Heartbeat;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,9 +30,6 @@ class BacklogTest {
   private static final long NEWEST = 1_000_000;
 
   @Test
-  @KnownIssue(
-      value = "a copy that restarts before it has served its whole backlog makes no headway",
-      failsWith = "Expecting actual:\\s+1000000L\\s+to be less than")
   void aBacklogThatIsNeverServedWholeIsAskedForInParts() {
     List<Piece> asked = new ArrayList<>();
     Layout layout = mock(Layout.class);
@@ -47,5 +51,37 @@ class BacklogTest {
     world.run(Duration.ofSeconds(5));
 
     assertThat(asked.get(asked.size() - 1).through()).isLessThan(NEWEST);
+  }
+
+  @Test
+  void aPartWithNoHeartbeatIsWidenedUntilItHasOne() {
+    Heartbeat first = new Heartbeat(1, 2, 3);
+    Layout layout = mock(Layout.class);
+    Auditors auditors = mock(Auditors.class);
+    FactKeeper keeper = mock(FactKeeper.class);
+    when(keeper.facts()).thenReturn(Facts.NONE);
+    when(layout.historyHolders("a")).thenReturn(List.of("a"));
+    when(auditors.layout()).thenReturn(layout);
+    when(auditors.newest("a")).thenReturn(completedFuture(NEWEST));
+    when(auditors.state("a")).thenReturn(completedFuture(CopyState.UNKNOWN));
+    World world = new World(1);
+    when(auditors.read(any()))
+        .thenAnswer(
+            call -> {
+              long through = call.<Piece>getArgument(0).through();
+              Changes page = new Changes(1);
+              if (through >= 30_000) {
+                page.add(30_000, Heartbeat.KEY, null, first.bytes());
+              }
+              return through > 100_000 || world.nowNanos() < 4000 * World.MILLISECOND
+                  ? failedFuture(new StoreException(StoreException.Kind.UNAVAILABLE, "it restarted"))
+                  : completedFuture(new Capture(List.of(), List.of(page)));
+            });
+    Map<Heartbeat, Long> found = new HashMap<>();
+
+    new CopyReader(world.start("auditor-1"), auditors, keeper, "a", 1).heartbeats(0, heartbeat -> true, found::putAll);
+    world.run(Duration.ofSeconds(5));
+
+    assertThat(found).isEqualTo(Map.of(first, 30_000L));
   }
 }
