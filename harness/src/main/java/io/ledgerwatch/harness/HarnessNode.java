@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness;
 
+import io.ledgerwatch.harness.capture.Room;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.copy.KeptReceipts;
 import io.ledgerwatch.harness.auditor.AuditorNode;
@@ -118,6 +119,7 @@ public final class HarnessNode implements AutoCloseable {
             new ChangeFile(dataDir, book::adopt),
             searches,
             tallying,
+            Room.OF_THIS_HEAP,
             loop("pulse"),
             Clock.systemUTC(),
             new SecureRandom());

@@ -42,6 +42,17 @@ public record Receipts(Longs streams, Longs sequences, Longs positions, Longs di
         receipts.streams, receipts.sequences, receipts.positions, receipts.digests, moved);
   }
 
+  /** These and some later ones. It takes over the columns, so this record must not be used again. */
+  public Receipts followedBy(Receipts later) {
+    for (int i = 0; i < later.size(); i++) {
+      streams.add(later.streams.get(i));
+      sequences.add(later.sequences.get(i));
+      positions.add(later.positions.get(i));
+      digests.add(later.digests.get(i));
+    }
+    return new Receipts(streams, sequences, positions, digests, Weights.plus(moved, later.moved));
+  }
+
   public int size() {
     return streams.size();
   }

@@ -203,6 +203,14 @@ public record BranchSearch(
             || tail.heartbeats().tailMap(own, false).values().stream().anyMatch(this::mostHave));
   }
 
+  /**
+   * The changes that stand for all of a suspect's history in this search: its markers and fences,
+   * the receipts of the transfers that most members lack, the latest others, and its last change.
+   */
+  public HistoryTail neededOf(HistoryTail tail) {
+    return tail.thinned(id -> most(other -> log.isKept(snapshot(other), id)));
+  }
+
   /** Whether it has a transfer that the store placed after one that it lacks. */
   private boolean skipped(String copy) {
     Map<Boolean, LongSummaryStatistics> positions =

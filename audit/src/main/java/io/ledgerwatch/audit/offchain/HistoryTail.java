@@ -1,5 +1,8 @@
 package io.ledgerwatch.audit.offchain;
 
+import java.util.function.Predicate;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Kind;
@@ -32,6 +35,9 @@ public record HistoryTail(List<Exhibit.Change> changes) {
 
   private static final int MAX_STEPS = 4;
   private static final int MAX_KEYS = 64;
+
+  /** Only the last acknowledged one counts, and it is among so many unless all lost their replies. */
+  private static final int LATEST_COMMON = 4096;
 
   public HistoryTail {
     changes = changes.stream().sorted(Comparator.comparingLong(Exhibit.Change::own)).toList();
@@ -82,6 +88,23 @@ public record HistoryTail(List<Exhibit.Change> changes) {
         changes.stream()
             .filter(one -> one.key() == Heartbeat.KEY || !shared.contains(one))
             .toList());
+  }
+
+  /** Less its balances and most of the receipts that are common. It still ends where it did. */
+  HistoryTail thinned(Predicate<TransferId> isCommon) {
+    Deque<Exhibit.Change> kept = new ArrayDeque<>();
+    int common = 0;
+    for (int i = changes.size() - 1; i >= 0; i--) {
+      Exhibit.Change change = changes.get(i);
+      boolean needed =
+          transfer(change).map(TransferId::of).filter(isCommon).isPresent()
+              ? ++common <= LATEST_COMMON
+              : !Text.isAccount(change.key());
+      if (needed || kept.isEmpty()) {
+        kept.addFirst(change);
+      }
+    }
+    return new HistoryTail(List.copyOf(kept));
   }
 
   long end() {

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.auditor;
 
+import io.ledgerwatch.harness.capture.Room;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.RunState.Phase;
@@ -84,6 +85,7 @@ public final class AuditorNode {
       UnjudgedChanges.Disk changes,
       Executor slowWork,
       Executor tallying,
+      Room room,
       Loop pulse,
       Clock wallClock,
       RandomGenerator random) {}
@@ -97,6 +99,7 @@ public final class AuditorNode {
   private final Loop loop;
 
   private final Store plain;
+  private final Room room;
   private final Leader.Tools tools;
   private final Roster roster;
   private final FactKeeper keeper;
@@ -125,6 +128,7 @@ public final class AuditorNode {
     roster = Roster.of(spec);
     int rank = roster.candidates().indexOf(network.self());
     plain = given.store();
+    room = given.room();
     Setting setting =
         new Setting(
             spec.bank(),
@@ -158,7 +162,7 @@ public final class AuditorNode {
     SpreadScans spread =
         new SpreadScans(
             plain, store, given.ledger(), spec.slots(), network, given.tallying(), timer);
-    captures = new CaptureServer(spec, store, watched, spread, tallies, given.tallying());
+    captures = new CaptureServer(spec, store, watched, spread, tallies, given.tallying(), room);
     heartbeats = new Heartbeats(loop, store, keeper, rank, given.random());
     election = new Election(loop, rank);
     pulse = new Pulse(given.pulse(), network, roster.candidates());
@@ -427,7 +431,7 @@ public final class AuditorNode {
 
     ClosableLoop scope = new ClosableLoop(loop);
     Auditors auditors =
-        new Auditors(scope, tallies, new Layout(tools.store(), spec.bank()), new Cells(spec));
+        new Auditors(scope, tallies, new Layout(tools.store(), spec.bank()), new Cells(spec), room);
     long gapMillis = heard == null ? 0 : Duration.ofNanos(now - heardAt).toMillis();
     List<WindowEnd> marks =
         heard == null

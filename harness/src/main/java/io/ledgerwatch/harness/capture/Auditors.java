@@ -53,15 +53,13 @@ public final class Auditors {
   private static final int SPREAD_IN_ALL = 16;
   private static final Duration KEPT_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Of one question's answers, as they travel. In the heap they take about three times that. */
-  private static final long MOST_CHANGE_BYTES = Runtime.getRuntime().maxMemory() / 24;
-
   private record Reading(String copy, boolean snapshots) {}
 
   private final Loop loop;
   private final Network network;
   private final Layout layout;
   private final Cells cells;
+  private final Room room;
   private final Dispatcher dispatcher;
   private final Map<Piece, String> holders = new HashMap<>();
   private final Queue<Runnable> waitingSnapshots = new ArrayDeque<>();
@@ -74,7 +72,8 @@ public final class Auditors {
   private Map<String, Long> verified = Map.of();
   private int snapshotsRunning;
 
-  public Auditors(Loop loop, Network network, Layout layout, Cells cells) {
+  public Auditors(Loop loop, Network network, Layout layout, Cells cells, Room room) {
+    this.room = room;
     this.cells = cells;
     this.loop = loop;
     this.network = network;
@@ -89,6 +88,10 @@ public final class Auditors {
 
   public Cells cells() {
     return cells;
+  }
+
+  public Room room() {
+    return room;
   }
 
   public Network network() {
@@ -334,8 +337,8 @@ public final class Auditors {
   }
 
   /** A search knows how many rows it asks for, but not how much history. */
-  private static Capture take(Piece piece, In answer, AtomicLong changeBytes) {
-    if (!piece.snapshot() && changeBytes.addAndGet(answer.remaining()) > MOST_CHANGE_BYTES) {
+  private Capture take(Piece piece, In answer, AtomicLong changeBytes) {
+    if (!piece.snapshot() && changeBytes.addAndGet(answer.remaining()) > room.answerBytes()) {
       throw new StoreException(
           StoreException.Kind.UNAVAILABLE, "the leader has no room for so much history");
     }

@@ -1,5 +1,8 @@
 package io.ledgerwatch.harness.capture;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import static io.ledgerwatch.harness.capture.CaptureCalls.serve;
 
 import io.ledgerwatch.api.Changes;
@@ -69,8 +72,8 @@ public final class CaptureServer {
   private final Executor tallying;
   private final Map<String, Watched> watched;
   private final EqualHistories equal = new EqualHistories();
-  private final Captures kept = new Captures(Runtime.getRuntime().maxMemory() / 3);
-  private final HistoryInHand inHand = new HistoryInHand(Runtime.getRuntime().maxMemory() / 4);
+  private final Captures kept;
+  private final HistoryInHand inHand;
   private final Map<Asked, CompletableFuture<Receipts>> receiptsUnderWay =
       new ConcurrentHashMap<>();
 
@@ -81,7 +84,10 @@ public final class CaptureServer {
       Map<String, Watched> watched,
       SpreadScans spread,
       Network network,
-      Executor tallying) {
+      Executor tallying,
+      Room room) {
+    kept = new Captures(room.keptBytes());
+    inHand = new HistoryInHand(room.inHandBytes());
     this.spread = spread;
     this.tallying = tallying;
     layout = new Layout(store, spec.bank());
@@ -136,8 +142,7 @@ public final class CaptureServer {
     serve(
         network,
         CaptureCalls.SLICES,
-        in ->
-            inHand.audit(hold -> slices(CaptureCalls.pieces(in), CaptureCalls.versions(in), hold)));
+        in -> slices(CaptureCalls.pieces(in), CaptureCalls.versions(in)));
   }
 
   public void release(Map<String, Released> released) {
@@ -161,11 +166,45 @@ public final class CaptureServer {
     return inHand.audit(
         hold ->
             read(piece, layout.isSpread(piece), hold)
-                .thenComposeAsync(capture -> tallied(piece, capture), tallying));
+                .thenComposeAsync(capture -> tallied(piece, capture), tallying),
+        () ->
+            sumOfPages(List.of(piece), KeyRange.ALL, page -> tallyOf(page, watchedOn(piece), false), PieceTally::plus)
+                .thenApply(tally -> new Captures.Reading(null, tally)));
+  }
+
+  private Watched watchedOn(Piece piece) {
+    return watched.getOrDefault(piece.copy(), Watched.NONE);
+  }
+
+  /**
+   * Works on history that is too large to hold. Each page is dealt with on the thread that brings
+   * it, since pages that waited for another thread would pile up.
+   */
+  private <T> CompletableFuture<T> sumOfPages(
+      List<Piece> pieces, KeyRange range, Function<Capture, T> work, BinaryOperator<T> plus) {
+    AtomicReference<T> sum = new AtomicReference<>(work.apply(new Capture()));
+    Consumer<Changes> add =
+        page -> sum.set(plus.apply(sum.get(), work.apply(new Capture(List.of(), List.of(page)))));
+    CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+    for (Piece piece : pieces) {
+      for (KeyRange part : piece.range().intersect(range).stream().toList()) {
+        done = done.thenCompose(next -> list(piece.within(part), add));
+      }
+    }
+    return done.thenApply(all -> sum.get());
+  }
+
+  private CompletableFuture<Void> list(Piece piece, Consumer<Changes> pages) {
+    return store.history().orElseThrow().changes(piece.copy(), piece.range(), piece.after(), piece.through(), pages);
+  }
+
+  private static <T> BinaryOperator<List<T>> pairwise(BinaryOperator<T> plus) {
+    return (some, others) ->
+        IntStream.range(0, some.size()).mapToObj(i -> plus.apply(some.get(i), others.get(i))).toList();
   }
 
   private CompletableFuture<Captures.Reading> tallied(Piece piece, Capture capture) {
-    Watched spelledOut = watched.getOrDefault(piece.copy(), Watched.NONE);
+    Watched spelledOut = watchedOn(piece);
     boolean accounts = piece.snapshot() && Text.isAccount(piece.range().from());
     Supplier<PieceTally> tally = () -> tallyOf(capture, spelledOut, accounts);
     if (!piece.snapshot() && spelledOut.equals(Watched.NONE)) {
@@ -209,23 +248,21 @@ public final class CaptureServer {
   private CompletableFuture<Receipts> readReceipts(Asked asked) {
     LongPredicate wanted =
         stream -> asked.cell == ReceiptSource.EVERY_CELL || cells.ofStream(stream) == asked.cell;
+    KeyRange range = KeyRange.table(Keys.RECEIPTS);
+    Function<Capture, Receipts> work = capture -> Receipts.of(capture, Hash.key(bank.seed()), slots, wanted);
     return inHand.audit(
-        hold ->
-            captured(asked.piece, KeyRange.table(Keys.RECEIPTS), hold)
-                .thenApplyAsync(
-                    capture -> Receipts.of(capture, Hash.key(bank.seed()), slots, wanted),
-                    tallying));
+        hold -> captured(asked.piece, range, hold).thenApplyAsync(work, tallying),
+        () -> sumOfPages(List.of(asked.piece), range, work, Receipts::followedBy));
   }
 
   private CompletableFuture<Out> parts(Piece piece, KeyRange range, long[] starts) {
     PieceTally whole = kept.tallyOfRows(piece);
     List<Tally> known = whole == null ? List.of() : inOnePart(piece, whole, starts, range.to());
+    Function<Capture, List<Tally>> work = capture -> Tallier.parts(bank, capture, starts, range.to());
     return (known.isEmpty()
             ? inHand.audit(
-                hold ->
-                    captured(piece, range, hold)
-                        .thenApplyAsync(
-                            capture -> Tallier.parts(bank, capture, starts, range.to()), tallying))
+                hold -> captured(piece, range, hold).thenApplyAsync(work, tallying),
+                () -> sumOfPages(List.of(piece), range, work, pairwise(Tally::plus)))
             : CompletableFuture.completedFuture(known))
         .thenApply(
             parts -> {
@@ -246,20 +283,25 @@ public final class CaptureServer {
         .toList();
   }
 
-  private CompletableFuture<Out> slices(List<Piece> pieces, Versions versions, Hold hold) {
-    return Futures.all(pieces.stream().map(piece -> captured(piece, KeyRange.ALL, hold)).toList())
-        .thenApplyAsync(
-            captures -> {
+  private CompletableFuture<Out> slices(List<Piece> pieces, Versions versions) {
+    Function<Capture, List<PieceTally>> work = capture -> Tallier.slices(bank, capture, versions);
+    return inHand
+        .audit(
+            hold ->
+                Futures.all(pieces.stream().map(piece -> captured(piece, KeyRange.ALL, hold)).toList())
+                    .thenApplyAsync(work.compose(Capture::join), tallying),
+            () -> sumOfPages(pieces, KeyRange.ALL, work, pairwise(PieceTally::plus)))
+        .thenApply(
+            slices -> {
               Out out = new Out();
-              Tallier.slices(bank, Capture.join(captures), versions)
-                  .forEach(slice -> CaptureCalls.write(out, slice));
+              slices.forEach(slice -> CaptureCalls.write(out, slice));
               return out;
-            },
-            tallying);
+            });
   }
 
   private CompletableFuture<Out> rows(
       Piece piece, KeyRange range, boolean again, Versions versions, Hold hold) {
+    hold.keepOnly(versions);
     return (again ? read(piece, range, hold) : captured(piece, range, hold))
         .thenApplyAsync(capture -> CaptureCalls.encode(capture, range, versions), tallying);
   }
@@ -295,13 +337,7 @@ public final class CaptureServer {
             ? (isSpread
                 ? spread.scan(piece, capture.rows()::add)
                 : scan(piece, capture.rows()::add))
-            : hold.read(
-                    pages ->
-                        store
-                            .history()
-                            .orElseThrow()
-                            .changes(
-                                piece.copy(), piece.range(), piece.after(), piece.through(), pages))
+            : hold.read(pages -> list(piece, pages))
                 .thenAccept(capture.changes()::addAll);
     return done.thenApply(
         nothing -> {

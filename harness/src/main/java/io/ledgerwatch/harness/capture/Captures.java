@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * again. Thread-safe.
  */
 final class Captures {
-  /** The store's first answer to a piece. */
-  record Reading(Kept capture, PieceTally tally) {}
+  /** The store's first answer to a piece, with no capture if that was too large to hold. */
+  record Reading(@Nullable Kept capture, PieceTally tally) {}
 
   /** A capture, in the form in which it is held. */
   interface Kept {
@@ -100,8 +100,8 @@ final class Captures {
   }
 
   /** When full it drops the new, not the old: the first rows that went wrong matter most. */
-  private synchronized void keep(Piece piece, Kept capture) {
-    if (bytes + capture.bytes() <= budgetBytes && rows.putIfAbsent(piece, capture) == null) {
+  private synchronized void keep(Piece piece, @Nullable Kept capture) {
+    if (capture != null && bytes + capture.bytes() <= budgetBytes && rows.putIfAbsent(piece, capture) == null) {
       bytes += capture.bytes();
     }
   }

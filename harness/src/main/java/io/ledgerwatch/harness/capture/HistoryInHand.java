@@ -1,5 +1,9 @@
 package io.ledgerwatch.harness.capture;
 
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.capture.Versions;
+import java.util.function.Supplier;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.StoreException;
 import java.util.ArrayList;
@@ -13,7 +17,8 @@ import java.util.function.Function;
 /**
  * Bounds the history that an auditor has read and not yet worked on. Nobody knows a piece's size
  * before it is read, and any number of leaders and deputies may ask. So work whose pages no longer
- * fit lets them all go, and is refused. The oldest work of the audit itself always goes on.
+ * fit lets them all go, and is refused. The oldest work of the audit itself goes on,
+ * unless it would not fit even alone.
  * Thread-safe.
  */
 final class HistoryInHand {
@@ -31,9 +36,23 @@ final class HistoryInHand {
     this.budgetBytes = budgetBytes;
   }
 
-  /** Does work without which nothing is verified. */
+  /**
+   * Does work without which nothing is verified.
+   *
+   * @param unheld does the same and holds no pages, if they are more than the whole budget
+   */
+  <T> CompletableFuture<T> audit(
+      Function<Hold, CompletableFuture<T>> work, Supplier<CompletableFuture<T>> unheld) {
+    return audit(
+        hold ->
+            work.apply(hold)
+                .exceptionallyCompose(
+                    failure -> hold.tooLarge ? unheld.get() : CompletableFuture.failedFuture(failure)));
+  }
+
+  /** The same, for work that is then refused. */
   <T> CompletableFuture<T> audit(Function<Hold, CompletableFuture<T>> work) {
-    Hold hold = new Hold(Long.MAX_VALUE);
+    Hold hold = new Hold(budgetBytes);
     synchronized (this) {
       ofTheAudit.add(hold);
     }
@@ -49,11 +68,22 @@ final class HistoryInHand {
   final class Hold {
     private final long mostBytes;
     private final List<List<Changes>> listings = new ArrayList<>();
+    private Versions wanted = Versions.ALL;
     private long held;
     private boolean refused;
+    private volatile boolean tooLarge;
 
     private Hold(long mostBytes) {
       this.mostBytes = mostBytes;
+    }
+
+    /** Lets the other changes of later listings pass, so that a part of a large piece fits. */
+    void keepOnly(Versions some) {
+      wanted = some;
+    }
+
+    private Changes wantedOf(Changes page) {
+      return wanted.equals(Versions.ALL) ? page : new Capture(List.of(), List.of(page)).changesIn(KeyRange.ALL, wanted);
     }
 
     /** Every page of a listing, or a failure. */
@@ -63,7 +93,7 @@ final class HistoryInHand {
       synchronized (HistoryInHand.this) {
         listings.add(pages);
       }
-      return listing.apply(page -> take(page, pages)).thenApply(done -> whole(pages));
+      return listing.apply(page -> take(wantedOf(page), pages)).thenApply(done -> whole(pages));
     }
 
     private <T> CompletableFuture<T> during(Function<Hold, CompletableFuture<T>> work) {
@@ -80,7 +110,8 @@ final class HistoryInHand {
         pages.add(page);
         held += page.heapBytes();
         bytes += page.heapBytes();
-        if (held > mostBytes || (bytes > budgetBytes && held > FEW_BYTES && !isOldest())) {
+        tooLarge = held > mostBytes;
+        if (tooLarge || (bytes > budgetBytes && held > FEW_BYTES && !isOldest())) {
           letGo();
         }
       }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.search;
 
+import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Check;
@@ -166,6 +167,11 @@ final class BranchExaminer {
 
   /** With no row history, it is that of the rows which can show what a member did alone. */
   private CompletableFuture<HistoryTail> tail(BranchSearch search, String copy, long after) {
+    if (source.store().kind(copy).history() == CopyKind.History.OWN) {
+      return new LongHistory(source, copy, search::neededOf)
+          .after(after)
+          .thenApply(served -> served.orElse(HistoryTail.NONE));
+    }
     Stream<Long> markers = source.keeper().facts().part(Markers.NONE).byKey().keySet().stream();
     return source.tail(
         copy,

@@ -54,17 +54,11 @@ record CopySource(
   private static final Duration QUICK = Duration.ofSeconds(2);
   private static final Duration SLOW = Duration.ofSeconds(10);
 
-  /** A look holds every balance in memory, at about 60 bytes each. */
-  private static final long MAX_ACCOUNTS = Runtime.getRuntime().maxMemory() / 200;
-
-  /** A look at each of four copies holds every unverified outcome, at 13 bytes each. */
-  private static final long MAX_UNVERIFIED = Runtime.getRuntime().maxMemory() / 100;
-
   /** A copy as it is now, and the weight of its balances. */
   record Weighed(Present now, long weight) {}
 
   boolean fitsInMemory() {
-    return bank().accounts() <= MAX_ACCOUNTS;
+    return bank().accounts() <= auditors.room().accounts();
   }
 
   Bank bank() {
@@ -186,7 +180,7 @@ record CopySource(
   }
 
   boolean hasRoomForTheLog() {
-    return unverified() <= MAX_UNVERIFIED;
+    return unverified() <= auditors.room().outcomes();
   }
 
   CompletableFuture<Optional<Unverified>> log(Progress verified) {
@@ -241,6 +235,15 @@ record CopySource(
                             .read(Piece.history(copy, range, after, newest))
                             .thenApplyAsync(HistoryTail::of, slowWork));
     return auditors.patience().within(audit.scope(), QUICK, tail);
+  }
+
+  /** The same for a stretch of it. */
+  CompletableFuture<Optional<HistoryTail>> history(Piece stretch) {
+    return auditors.patience().within(audit.scope(), QUICK, auditors.read(stretch).thenApplyAsync(HistoryTail::of, slowWork));
+  }
+
+  CompletableFuture<Optional<Long>> newest(String copy) {
+    return auditors.patience().within(audit.scope(), QUICK, auditors.newest(copy));
   }
 
   /** The slots of a verified snapshot, from the first copy that gives them; this one is last. */

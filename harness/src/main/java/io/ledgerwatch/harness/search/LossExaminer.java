@@ -52,9 +52,6 @@ final class LossExaminer {
   private static final Duration SLOTS_LIMIT = Duration.ofSeconds(10);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(300);
 
-  /** To read more slots than these on every member takes a slow core many seconds. */
-  private static final long MANY_SLOTS = 300_000;
-
   private static final int MOST_OVERDUE_STREAMS = 16;
   private static final Duration IN_PART = Duration.ofSeconds(30);
 
@@ -272,7 +269,7 @@ final class LossExaminer {
 
   private boolean hasManySlots() {
     return auditors.cells().areMany()
-        && (long) audit.ledger().decided().size() * slots > MANY_SLOTS;
+        && (long) audit.ledger().decided().size() * slots > auditors.room().slots();
   }
 
   private CompletableFuture<Map<Long, long[]>> rings(Look member, KeyRange range) {

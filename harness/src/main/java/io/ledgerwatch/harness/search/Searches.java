@@ -75,6 +75,7 @@ public final class Searches {
   private final Layout layout;
   private final Audit audit;
   private final FactKeeper keeper;
+  private final SlowWork slowWork;
   private final WindowExaminer histories;
   private final SnapshotExaminer snapshots;
   private final LossExaminer losses;
@@ -110,13 +111,14 @@ public final class Searches {
       Audit audit,
       FactKeeper keeper,
       int slots,
-      Executor slowWork,
+      Executor thread,
       boolean resumed) {
     this.resumed = resumed;
     this.loop = audit.scope();
     this.layout = auditors.layout();
     this.audit = audit;
     this.keeper = keeper;
+    slowWork = new SlowWork(thread, loop.nanoTime());
     histories = new WindowExaminer(auditors, ledger, audit, keeper, slots, slowWork);
     snapshots = new SnapshotExaminer(auditors, audit, keeper, slowWork);
     losses = new LossExaminer(store, auditors, ledger, audit, keeper, slots, slowWork);
@@ -203,6 +205,8 @@ public final class Searches {
    */
   public void advance(
       Exhibit.@Nullable Fork fork, List<Dispute> disputes, boolean closed, boolean hint) {
+    // One look through millions of transfers can take longer than the close may stand still.
+    finished += slowWork.isHardAtWork(loop.nanoTime()) && !idle() ? 1 : 0;
     kept = fork == null ? null : new KeptHistory(audit, keeper, fork.builtOn(), resumed);
     closedAt = closed ? Objects.requireNonNullElse(closedAt, loop.nanoTime()) : null;
     boolean contradicted =

@@ -19,11 +19,8 @@ class HistoryInHandTest {
     assertThat(inHand.question(hold -> read(hold, 50))).isCompletedExceptionally();
   }
 
-  /** The budget is a quarter of an auditor's heap, so five times as much ends the auditor. */
+  /** The budget is a quarter of an auditor's heap, so five times as much would end it. */
   @Test
-  @KnownIssue(
-      value = "the audit's oldest read is held whole, whatever its size",
-      failsWith = "pages held at once]\\s+Expecting actual:\\s+50\\s")
   void theAuditItselfHoldsLessThanAHeap() {
     int held =
         inHand.audit(hold -> read(hold, 50)).exceptionally(refused -> List.of()).join().size();

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.check;
 
+import io.ledgerwatch.harness.capture.Room;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,7 +38,7 @@ class MissingHeartbeatsTest {
   void aCopyThatSharesTheOthersTransfersIsPlacedThoughLoadHasStopped() {
     RunSpec spec = Specs.of(bank, 1, 0, 1, 1, 1);
     CaptureServers.start(spec, store, node, Runnable::run);
-    Auditors auditors = new Auditors(node, node, new Layout(store, bank), new Cells(spec));
+    Auditors auditors = new Auditors(node, node, new Layout(store, bank), new Cells(spec), Room.OF_THIS_HEAP);
     auditors.review(List.of(node.self()), Set.of(node.self()));
     Progress from = new Progress(Heartbeat.NONE, 0, Map.of(), Tally.ZERO, Join.State.opening(0));
     Windows windows = new Windows(auditors.layout(), from, 0);

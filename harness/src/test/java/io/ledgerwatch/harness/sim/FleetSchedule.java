@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
@@ -157,6 +158,11 @@ final class FleetSchedule extends RunSchedule {
         "another entry",
         report);
     require(sinceStrike(entry.namedAt()) < PROMISE_NANOS, Invariant.SETTLES, "named late", report);
+    require(
+        report.ending().reasons().stream().noneMatch(one -> one.code() == ReasonCode.CLOSING_INCOMPLETE),
+        Invariant.SETTLES,
+        "the close gave up",
+        report);
   }
 
   @Override

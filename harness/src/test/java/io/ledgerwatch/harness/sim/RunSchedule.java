@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.capture.Room;
+import java.util.concurrent.Executor;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
@@ -71,6 +73,9 @@ abstract class RunSchedule extends Schedule {
   /** Whether {@link #killEachLeader} was asked for. */
   boolean leadersDie;
 
+  /** What each auditor may hold. With less, a small run takes the ways of a large one. */
+  Room room = Room.OF_THIS_HEAP;
+
   private final Map<String, AuditorNode> members = new TreeMap<>();
   private final Map<String, Saved> shelves = new HashMap<>();
   private final Map<String, SimChanges> changeFiles = new HashMap<>();
@@ -103,6 +108,11 @@ abstract class RunSchedule extends Schedule {
   /** What the nodes' wall clocks show. */
   long wallNanos() {
     return world.nowNanos();
+  }
+
+  /** Runs a node's long tasks, which usually take no time. */
+  Executor slowWork(SimNode node) {
+    return node;
   }
 
   /** The reports to be judged, given those of the nodes that have ended. */
@@ -295,8 +305,9 @@ abstract class RunSchedule extends Schedule {
               new Shelf(node),
               book(node),
               changeFile(node.self()),
-              node,
+              slowWork(node),
               Runnable::run,
+              room,
               node.otherThread(),
               time.withZone(ZoneOffset.UTC),
               world.random());
