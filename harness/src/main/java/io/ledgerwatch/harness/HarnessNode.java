@@ -1,11 +1,11 @@
 package io.ledgerwatch.harness;
 
-import io.ledgerwatch.harness.capture.Room;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.copy.KeptReceipts;
 import io.ledgerwatch.harness.auditor.AuditorNode;
 import io.ledgerwatch.harness.auditor.ChangeFile;
 import io.ledgerwatch.harness.auditor.WorkerLink;
+import io.ledgerwatch.harness.capture.Room;
 import io.ledgerwatch.harness.deputy.Deputy;
 import io.ledgerwatch.harness.facts.FactFiles;
 import io.ledgerwatch.harness.log.disk.FileDisk;

@@ -75,7 +75,10 @@ final class PinClient implements Pins, AutoCloseable {
   /** As of the latest answers, however long ago those came. */
   private long lowestPin() {
     long lastHeardAt = peers.stream().mapToLong(peer -> peer.heardAt).max().orElse(0);
-    return freshAt(lastHeardAt).stream().mapToLong(peer -> peer.lowestPin).min().orElse(PinBook.UNPINNED);
+    return freshAt(lastHeardAt).stream()
+        .mapToLong(peer -> peer.lowestPin)
+        .min()
+        .orElse(PinBook.UNPINNED);
   }
 
   private List<Peer> freshAt(long now) {
@@ -105,7 +108,8 @@ final class PinClient implements Pins, AutoCloseable {
         return;
       }
       if (registered && (unanswered == 0 || !waiting)) {
-        share.complete(freshAt(loop.nanoTime()).stream().mapToDouble(peer -> peer.share).max().orElse(0));
+        share.complete(
+            freshAt(loop.nanoTime()).stream().mapToDouble(peer -> peer.share).max().orElse(0));
       } else if (unanswered == 0) {
         share.completeExceptionally(TableService.unavailable("no storage node took the pin"));
       }

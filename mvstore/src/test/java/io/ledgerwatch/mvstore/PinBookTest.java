@@ -2,7 +2,6 @@ package io.ledgerwatch.mvstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.testing.KnownIssue;
 import io.ledgerwatch.wire.Out;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;

@@ -42,7 +42,9 @@ public record Receipts(Longs streams, Longs sequences, Longs positions, Longs di
         receipts.streams, receipts.sequences, receipts.positions, receipts.digests, moved);
   }
 
-  /** These and some later ones. It takes over the columns, so this record must not be used again. */
+  /**
+   * These and some later ones. It takes over the columns, so this record must not be used again.
+   */
   public Receipts followedBy(Receipts later) {
     for (int i = 0; i < later.size(); i++) {
       streams.add(later.streams.get(i));

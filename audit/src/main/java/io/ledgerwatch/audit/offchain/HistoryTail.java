@@ -1,8 +1,5 @@
 package io.ledgerwatch.audit.offchain;
 
-import java.util.function.Predicate;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Kind;
@@ -15,8 +12,10 @@ import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.search.RowSearch;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -36,7 +36,9 @@ public record HistoryTail(List<Exhibit.Change> changes) {
   private static final int MAX_STEPS = 4;
   private static final int MAX_KEYS = 64;
 
-  /** Only the last acknowledged one counts, and it is among so many unless all lost their replies. */
+  /**
+   * Only the last acknowledged one counts, and it is among so many unless all lost their replies.
+   */
   private static final int LATEST_COMMON = 4096;
 
   public HistoryTail {

@@ -1,10 +1,10 @@
 package io.ledgerwatch.cli.adapter;
 
-import java.io.IOException;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreWrapper;
 import io.ledgerwatch.hosted.HostedAdapter;
 import java.io.File;
+import java.io.IOException;
 import java.net.MalformedURLException;
 import java.net.URISyntaxException;
 import java.net.URL;
@@ -85,8 +85,8 @@ public final class AdapterLoader {
   }
 
   /**
-   * The folder {@code adapters} beside the jar, or the folder of classes, that holds this class.
-   * It is named as the class path has it, since the real path may have a colon.
+   * The folder {@code adapters} beside the jar, or the folder of classes, that holds this class. It
+   * is named as the class path has it, since the real path may have a colon.
    */
   private static Path bundledFolder() {
     try {

@@ -1,7 +1,7 @@
 package io.ledgerwatch.cli.fleet;
 
-import io.ledgerwatch.wire.Json;
 import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.wire.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -32,7 +32,9 @@ public record Attempts(long verified, long spentMillis) {
         RunFolder.read(folder.attempts())
             .map(json -> Json.MAPPER.readValue(json, Attempts.class))
             .filter(earlier -> earlier.verified >= latest.verified)
-            .map(earlier -> new Attempts(earlier.verified, earlier.spentMillis + latest.spentMillis));
+            .map(
+                earlier ->
+                    new Attempts(earlier.verified, earlier.spentMillis + latest.spentMillis));
     Attempts all = inVain.orElse(new Attempts(latest.verified, 0));
     RunFolder.replaceDurably(folder.attempts(), Json.MAPPER.writeValueAsString(all));
     boolean ends = inVain.isPresent() && (entered || all.spentMillis > longest.toMillis());

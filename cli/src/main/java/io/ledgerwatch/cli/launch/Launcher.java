@@ -1,6 +1,5 @@
 package io.ledgerwatch.cli.launch;
 
-import io.ledgerwatch.cli.fleet.Attempts;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
@@ -8,6 +7,7 @@ import io.ledgerwatch.cli.fault.DeedBook;
 import io.ledgerwatch.cli.fault.Dues;
 import io.ledgerwatch.cli.fault.Leftovers;
 import io.ledgerwatch.cli.fault.ReadyCommand;
+import io.ledgerwatch.cli.fleet.Attempts;
 import io.ledgerwatch.cli.node.Survivors;
 import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.Node;
@@ -166,7 +166,9 @@ public final class Launcher {
             .plus(RunSpec.FLEET_START_UP);
     try {
       if (Attempts.note(deployment.folder(), latest, watch != null, longest)) {
-        reporter().note("The run has not moved on since this host last gave up, so this folder has ended.");
+        reporter()
+            .note(
+                "The run has not moved on since this host last gave up, so this folder has ended.");
       }
     } catch (IOException e) {
       // A full disk must not take the place of the verdict.

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.auditor;
 
-import io.ledgerwatch.harness.capture.Room;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.RunState.Phase;
@@ -17,6 +16,7 @@ import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.capture.CaptureServer;
 import io.ledgerwatch.harness.capture.NotedTallies;
 import io.ledgerwatch.harness.capture.Released;
+import io.ledgerwatch.harness.capture.Room;
 import io.ledgerwatch.harness.capture.SpreadScans;
 import io.ledgerwatch.harness.check.WindowEnd;
 import io.ledgerwatch.harness.facts.FactKeeper;

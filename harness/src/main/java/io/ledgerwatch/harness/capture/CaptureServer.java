@@ -1,8 +1,5 @@
 package io.ledgerwatch.harness.capture;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BinaryOperator;
-import java.util.function.Function;
 import static io.ledgerwatch.harness.capture.CaptureCalls.serve;
 
 import io.ledgerwatch.api.Changes;
@@ -40,7 +37,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -168,7 +168,11 @@ public final class CaptureServer {
             read(piece, layout.isSpread(piece), hold)
                 .thenComposeAsync(capture -> tallied(piece, capture), tallying),
         () ->
-            sumOfPages(List.of(piece), KeyRange.ALL, page -> tallyOf(page, watchedOn(piece), false), PieceTally::plus)
+            sumOfPages(
+                    List.of(piece),
+                    KeyRange.ALL,
+                    page -> tallyOf(page, watchedOn(piece), false),
+                    PieceTally::plus)
                 .thenApply(tally -> new Captures.Reading(null, tally)));
   }
 
@@ -195,12 +199,17 @@ public final class CaptureServer {
   }
 
   private CompletableFuture<Void> list(Piece piece, Consumer<Changes> pages) {
-    return store.history().orElseThrow().changes(piece.copy(), piece.range(), piece.after(), piece.through(), pages);
+    return store
+        .history()
+        .orElseThrow()
+        .changes(piece.copy(), piece.range(), piece.after(), piece.through(), pages);
   }
 
   private static <T> BinaryOperator<List<T>> pairwise(BinaryOperator<T> plus) {
     return (some, others) ->
-        IntStream.range(0, some.size()).mapToObj(i -> plus.apply(some.get(i), others.get(i))).toList();
+        IntStream.range(0, some.size())
+            .mapToObj(i -> plus.apply(some.get(i), others.get(i)))
+            .toList();
   }
 
   private CompletableFuture<Captures.Reading> tallied(Piece piece, Capture capture) {
@@ -249,7 +258,8 @@ public final class CaptureServer {
     LongPredicate wanted =
         stream -> asked.cell == ReceiptSource.EVERY_CELL || cells.ofStream(stream) == asked.cell;
     KeyRange range = KeyRange.table(Keys.RECEIPTS);
-    Function<Capture, Receipts> work = capture -> Receipts.of(capture, Hash.key(bank.seed()), slots, wanted);
+    Function<Capture, Receipts> work =
+        capture -> Receipts.of(capture, Hash.key(bank.seed()), slots, wanted);
     return inHand.audit(
         hold -> captured(asked.piece, range, hold).thenApplyAsync(work, tallying),
         () -> sumOfPages(List.of(asked.piece), range, work, Receipts::followedBy));
@@ -258,7 +268,8 @@ public final class CaptureServer {
   private CompletableFuture<Out> parts(Piece piece, KeyRange range, long[] starts) {
     PieceTally whole = kept.tallyOfRows(piece);
     List<Tally> known = whole == null ? List.of() : inOnePart(piece, whole, starts, range.to());
-    Function<Capture, List<Tally>> work = capture -> Tallier.parts(bank, capture, starts, range.to());
+    Function<Capture, List<Tally>> work =
+        capture -> Tallier.parts(bank, capture, starts, range.to());
     return (known.isEmpty()
             ? inHand.audit(
                 hold -> captured(piece, range, hold).thenApplyAsync(work, tallying),
@@ -288,7 +299,8 @@ public final class CaptureServer {
     return inHand
         .audit(
             hold ->
-                Futures.all(pieces.stream().map(piece -> captured(piece, KeyRange.ALL, hold)).toList())
+                Futures.all(
+                        pieces.stream().map(piece -> captured(piece, KeyRange.ALL, hold)).toList())
                     .thenApplyAsync(work.compose(Capture::join), tallying),
             () -> sumOfPages(pieces, KeyRange.ALL, work, pairwise(PieceTally::plus)))
         .thenApply(
@@ -337,8 +349,7 @@ public final class CaptureServer {
             ? (isSpread
                 ? spread.scan(piece, capture.rows()::add)
                 : scan(piece, capture.rows()::add))
-            : hold.read(pages -> list(piece, pages))
-                .thenAccept(capture.changes()::addAll);
+            : hold.read(pages -> list(piece, pages)).thenAccept(capture.changes()::addAll);
     return done.thenApply(
         nothing -> {
           if (capture.rows().stream().anyMatch(page -> page.version() != piece.through())) {

@@ -101,7 +101,9 @@ final class Captures {
 
   /** When full it drops the new, not the old: the first rows that went wrong matter most. */
   private synchronized void keep(Piece piece, @Nullable Kept capture) {
-    if (capture != null && bytes + capture.bytes() <= budgetBytes && rows.putIfAbsent(piece, capture) == null) {
+    if (capture != null
+        && bytes + capture.bytes() <= budgetBytes
+        && rows.putIfAbsent(piece, capture) == null) {
       bytes += capture.bytes();
     }
   }

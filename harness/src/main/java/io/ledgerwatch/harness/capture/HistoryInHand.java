@@ -1,11 +1,10 @@
 package io.ledgerwatch.harness.capture;
 
+import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Versions;
-import java.util.function.Supplier;
-import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.api.StoreException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,13 +12,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Bounds the history that an auditor has read and not yet worked on. Nobody knows a piece's size
  * before it is read, and any number of leaders and deputies may ask. So work whose pages no longer
- * fit lets them all go, and is refused. The oldest work of the audit itself goes on,
- * unless it would not fit even alone.
- * Thread-safe.
+ * fit lets them all go, and is refused. The oldest work of the audit itself goes on, unless it
+ * would not fit even alone. Thread-safe.
  */
 final class HistoryInHand {
   /** So little is never refused, or large reads would keep heartbeats from being found. */
@@ -47,7 +46,8 @@ final class HistoryInHand {
         hold ->
             work.apply(hold)
                 .exceptionallyCompose(
-                    failure -> hold.tooLarge ? unheld.get() : CompletableFuture.failedFuture(failure)));
+                    failure ->
+                        hold.tooLarge ? unheld.get() : CompletableFuture.failedFuture(failure)));
   }
 
   /** The same, for work that is then refused. */
@@ -83,7 +83,9 @@ final class HistoryInHand {
     }
 
     private Changes wantedOf(Changes page) {
-      return wanted.equals(Versions.ALL) ? page : new Capture(List.of(), List.of(page)).changesIn(KeyRange.ALL, wanted);
+      return wanted.equals(Versions.ALL)
+          ? page
+          : new Capture(List.of(), List.of(page)).changesIn(KeyRange.ALL, wanted);
     }
 
     /** Every page of a listing, or a failure. */

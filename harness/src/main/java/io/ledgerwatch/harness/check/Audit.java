@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.check;
 
-import java.util.Objects;
-import java.util.NavigableMap;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Ledger;
@@ -30,6 +28,8 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
@@ -106,7 +106,14 @@ public final class Audit {
     PartAudit parts = new PartAudit(windows, this::advance);
     ledger =
         new LedgerAudit(
-            scope, auditors, windows, keeper, takeover.ledgers(), spec.slots(), heartbeatsSent, this::advance);
+            scope,
+            auditors,
+            windows,
+            keeper,
+            takeover.ledgers(),
+            spec.slots(),
+            heartbeatsSent,
+            this::advance);
     balances =
         new LoggedBalances(
             scope, auditors, windows, keeper, log, ledger, heartbeatsSent, spec.maxPause());
@@ -186,7 +193,8 @@ public final class Audit {
       window.common = passed.common() || ledger.isSavedAt(window);
       lastCommon = window.common ? window.ordinal() : lastCommon;
       windows.add(delayed.remove());
-      step.reads().forEach((copy, read) -> Objects.requireNonNull(copies.get(copy)).recall(window, read));
+      step.reads()
+          .forEach((copy, read) -> Objects.requireNonNull(copies.get(copy)).recall(window, read));
     }
     marks.forEach(this::inherit);
   }

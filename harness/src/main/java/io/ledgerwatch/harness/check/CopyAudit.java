@@ -1,9 +1,9 @@
 package io.ledgerwatch.harness.check;
 
-import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayDeque;

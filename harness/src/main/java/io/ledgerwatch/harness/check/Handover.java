@@ -55,7 +55,8 @@ final class Handover {
     }
     if (passed.stream().mapToLong(one -> one.tallies().length()).sum() <= MOST_BYTES) {
       PassedWindows.Joined joined = PassedWindows.Joined.of(end, ledger.savedAt(end).orElseThrow());
-      keeper.learn(Facts.of(new PassedWindows(windows.verified().ordinal(), passed, List.of(joined))));
+      keeper.learn(
+          Facts.of(new PassedWindows(windows.verified().ordinal(), passed, List.of(joined))));
     }
   }
 

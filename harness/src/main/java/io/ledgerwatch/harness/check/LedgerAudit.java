@@ -1,19 +1,18 @@
 package io.ledgerwatch.harness.check;
 
-import java.util.NavigableMap;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.join.RecentReceipts;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.facts.FactKeeper;
-import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
@@ -60,7 +59,14 @@ public final class LedgerAudit {
               bookkeeping.get(),
               this::noteSuspects));
     }
-    past = new ReceiptMemory(loop, auditors, windows, saved.lastKey(), saved.lastEntry().getValue().transfers() == 0, moved);
+    past =
+        new ReceiptMemory(
+            loop,
+            auditors,
+            windows,
+            saved.lastKey(),
+            saved.lastEntry().getValue().transfers() == 0,
+            moved);
   }
 
   /** The last window whose receipts every cell has joined. */

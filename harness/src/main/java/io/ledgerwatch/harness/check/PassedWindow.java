@@ -1,10 +1,10 @@
 package io.ledgerwatch.harness.check;
 
-import io.ledgerwatch.wire.Out;
-import io.ledgerwatch.wire.In;
-import io.ledgerwatch.harness.capture.CaptureCalls;
-import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.capture.PieceTally;
+import io.ledgerwatch.harness.capture.CaptureCalls;
+import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Out;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Map;
@@ -70,7 +70,15 @@ record PassedWindow(Heartbeat heartbeat, boolean snapshot, boolean common, Strin
 
   private static PieceTally watching(PieceTally tally, Set<Long> watched) {
     return new PieceTally(
-        tally.rows(), tally.weight(), tally.unreceipted(), tally.surplus(), tally.transfers(),
-        tally.placed(), tally.malformed(), watched, Map.of(), tally.slots());
+        tally.rows(),
+        tally.weight(),
+        tally.unreceipted(),
+        tally.surplus(),
+        tally.transfers(),
+        tally.placed(),
+        tally.malformed(),
+        watched,
+        Map.of(),
+        tally.slots());
   }
 }

@@ -1,8 +1,8 @@
 package io.ledgerwatch.harness.check;
 
-import io.ledgerwatch.harness.facts.Part;
-import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.harness.facts.Part;
 import io.ledgerwatch.wire.Json;
 import java.util.Comparator;
 import java.util.List;
@@ -80,10 +80,15 @@ public record PassedWindows(long verified, List<PassedWindow> windows, List<Join
 
   /** The best of each heartbeat above one, in order. */
   private static <T> List<T> after(
-      long ordinal, List<T> some, List<T> others, Function<T, Long> ordinalOf, Comparator<T> order) {
+      long ordinal,
+      List<T> some,
+      List<T> others,
+      Function<T, Long> ordinalOf,
+      Comparator<T> order) {
     TreeMap<Long, T> all =
         Stream.concat(some.stream(), others.stream())
-            .collect(Collectors.toMap(ordinalOf, one -> one, BinaryOperator.maxBy(order), TreeMap::new));
+            .collect(
+                Collectors.toMap(ordinalOf, one -> one, BinaryOperator.maxBy(order), TreeMap::new));
     return List.copyOf(all.tailMap(ordinal, false).values());
   }
 }

@@ -21,7 +21,12 @@ final class ReceiptMemory {
   private boolean fetching;
 
   ReceiptMemory(
-      Loop loop, Auditors auditors, Windows windows, long after, boolean fromTheStart, Runnable moved) {
+      Loop loop,
+      Auditors auditors,
+      Windows windows,
+      long after,
+      boolean fromTheStart,
+      Runnable moved) {
     this.loop = loop;
     this.auditors = auditors;
     this.moved = moved;

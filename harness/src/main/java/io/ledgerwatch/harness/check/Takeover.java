@@ -15,7 +15,8 @@ import java.util.TreeMap;
  *
  * @param ledgers by window, the ledger check at the progress and at such windows
  */
-public record Takeover(Progress from, List<Takeover.Step> steps, NavigableMap<Long, Join.State> ledgers) {
+public record Takeover(
+    Progress from, List<Takeover.Step> steps, NavigableMap<Long, Join.State> ledgers) {
   /** A window, with those of its reads that can be used. */
   record Step(PassedWindow window, Map<String, PassedWindow.Read> reads) {}
 
@@ -29,7 +30,8 @@ public record Takeover(Progress from, List<Takeover.Step> steps, NavigableMap<Lo
           .reads()
           .forEach(
               (copy, read) -> {
-                if (window.ordinal() > from.window() && reached.replace(copy, read.after(), read.through())) {
+                if (window.ordinal() > from.window()
+                    && reached.replace(copy, read.after(), read.through())) {
                   reads.put(copy, read);
                 }
               });

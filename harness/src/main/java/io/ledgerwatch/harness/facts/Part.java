@@ -1,12 +1,12 @@
 package io.ledgerwatch.harness.facts;
 
-import io.ledgerwatch.harness.check.PassedWindows;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.harness.auditor.FollowerMarks;
 import io.ledgerwatch.harness.check.LastBalances;
+import io.ledgerwatch.harness.check.PassedWindows;
 import io.ledgerwatch.harness.check.WindowEnds;
 import io.ledgerwatch.harness.reads.FirstLists;
 import io.ledgerwatch.harness.reads.JudgedChanges;

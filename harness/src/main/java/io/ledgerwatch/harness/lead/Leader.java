@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.lead;
 
-import io.ledgerwatch.harness.check.PassedWindows;
-import io.ledgerwatch.harness.check.Takeover;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
@@ -14,6 +12,8 @@ import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.capture.Released;
 import io.ledgerwatch.harness.check.Audit;
+import io.ledgerwatch.harness.check.PassedWindows;
+import io.ledgerwatch.harness.check.Takeover;
 import io.ledgerwatch.harness.check.WindowEnd;
 import io.ledgerwatch.harness.check.WindowEnds;
 import io.ledgerwatch.harness.deputy.Deputy;

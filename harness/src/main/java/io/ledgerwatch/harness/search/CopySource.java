@@ -239,7 +239,10 @@ record CopySource(
 
   /** The same for a stretch of it. */
   CompletableFuture<Optional<HistoryTail>> history(Piece stretch) {
-    return auditors.patience().within(audit.scope(), QUICK, auditors.read(stretch).thenApplyAsync(HistoryTail::of, slowWork));
+    return auditors
+        .patience()
+        .within(
+            audit.scope(), QUICK, auditors.read(stretch).thenApplyAsync(HistoryTail::of, slowWork));
   }
 
   CompletableFuture<Optional<Long>> newest(String copy) {

@@ -1,18 +1,17 @@
 package io.ledgerwatch.harness.search;
 
-import io.ledgerwatch.wire.Loop;
-import io.ledgerwatch.audit.judge.Exhibit;
-import io.ledgerwatch.audit.capture.Piece;
-import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.audit.offchain.HistoryTail;
-import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.offchain.HistoryTail;
+import io.ledgerwatch.wire.Loop;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
@@ -33,7 +32,9 @@ record LongHistory(CopySource source, String copy, UnaryOperator<HistoryTail> ne
             whole ->
                 whole.isPresent()
                     ? completedFuture(whole)
-                    : then(source.newest(copy).thenApply(end -> end.filter(at -> at > position)), end -> byHeartbeats(position, end)));
+                    : then(
+                        source.newest(copy).thenApply(end -> end.filter(at -> at > position)),
+                        end -> byHeartbeats(position, end)));
   }
 
   private CompletableFuture<Optional<HistoryTail>> byHeartbeats(long after, long end) {
@@ -41,7 +42,11 @@ record LongHistory(CopySource source, String copy, UnaryOperator<HistoryTail> ne
         source.history(Piece.history(copy, HEARTBEATS, after, end)),
         beats -> {
           LongStream positions = beats.changes().stream().mapToLong(Exhibit.Change::own);
-          return parts(LongStream.concat(positions, LongStream.of(after, end)).sorted().distinct().toArray());
+          return parts(
+              LongStream.concat(positions, LongStream.of(after, end))
+                  .sorted()
+                  .distinct()
+                  .toArray());
         });
   }
 
@@ -56,7 +61,9 @@ record LongHistory(CopySource source, String copy, UnaryOperator<HistoryTail> ne
               earlier ->
                   read(part)
                       .thenApplyAsync(
-                          later -> later.map(one -> needed.apply(HistoryTail.merge(List.of(earlier, one)))),
+                          later ->
+                              later.map(
+                                  one -> needed.apply(HistoryTail.merge(List.of(earlier, one)))),
                           source.slowWork()));
     }
     return all;
@@ -71,12 +78,17 @@ record LongHistory(CopySource source, String copy, UnaryOperator<HistoryTail> ne
             served ->
                 served.isPresent() || middle == part.after()
                     ? completedFuture(served)
-                    : then(source.history(part.within(HEARTBEATS)), beats -> parts(part.after(), middle, part.through())));
+                    : then(
+                        source.history(part.within(HEARTBEATS)),
+                        beats -> parts(part.after(), middle, part.through())));
   }
 
-  /** Goes on from an answer, on the audit's loop, if there is one. The result completes there too. */
+  /**
+   * Goes on from an answer, on the audit's loop, if there is one. The result completes there too.
+   */
   private <T> CompletableFuture<Optional<HistoryTail>> then(
-      CompletableFuture<Optional<T>> answer, Function<T, CompletableFuture<Optional<HistoryTail>>> next) {
+      CompletableFuture<Optional<T>> answer,
+      Function<T, CompletableFuture<Optional<HistoryTail>>> next) {
     Loop loop = source.audit().scope();
     return answer
         .thenComposeAsync(some -> some.map(next).orElse(completedFuture(Optional.empty())), loop)

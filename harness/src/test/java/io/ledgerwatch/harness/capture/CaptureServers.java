@@ -15,7 +15,8 @@ public final class CaptureServers {
     return start(spec, store, network, tallying, Runtime.getRuntime().maxMemory());
   }
 
-  static SpreadScans start(RunSpec spec, Store store, Network network, Executor tallying, long heapBytes) {
+  static SpreadScans start(
+      RunSpec spec, Store store, Network network, Executor tallying, long heapBytes) {
     SpreadScans spread = new SpreadScans(store, store, null, spec.slots(), network, tallying, null);
     new CaptureServer(spec, store, Map.of(), spread, network, tallying, Room.of(heapBytes));
     return spread;

@@ -3,7 +3,6 @@ package io.ledgerwatch.harness.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

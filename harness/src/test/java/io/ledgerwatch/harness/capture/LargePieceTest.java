@@ -1,29 +1,28 @@
 package io.ledgerwatch.harness.capture;
 
-import org.junit.jupiter.api.Test;
-import io.ledgerwatch.wire.Out;
-import io.ledgerwatch.wire.In;
-import io.ledgerwatch.wire.Method;
-import io.ledgerwatch.api.Keys;
-import io.ledgerwatch.audit.capture.Capture;
-import io.ledgerwatch.audit.Streams;
-import io.ledgerwatch.audit.Receipt;
-import io.ledgerwatch.audit.Decimal;
-import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.api.RowHistory;
-import io.ledgerwatch.api.Store;
-import io.ledgerwatch.api.ForwardingStore;
-import io.ledgerwatch.harness.sim.SimStore;
-import io.ledgerwatch.harness.sim.SimNode;
-import io.ledgerwatch.harness.sim.World;
-import io.ledgerwatch.audit.capture.Versions;
-import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.audit.capture.Piece;
-import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.harness.sim.Specs;
-import io.ledgerwatch.harness.RunSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.RowHistory;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.capture.Versions;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.sim.SimNode;
+import io.ledgerwatch.harness.sim.SimStore;
+import io.ledgerwatch.harness.sim.Specs;
+import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Method;
+import io.ledgerwatch.wire.Out;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 
 /** An auditor whose heap is smaller than a window must answer as one with room does. */
 class LargePieceTest {
@@ -50,14 +50,17 @@ class LargePieceTest {
   @Test
   void itIsTalliedAndItsReceiptsAreListed() {
     requireAlike(CaptureCalls.TALLY, CaptureCalls.encode(List.of(WINDOW)));
-    requireAlike(CaptureCalls.RECEIPTS, CaptureCalls.encode(List.of(WINDOW)).signed(ReceiptSource.EVERY_CELL));
+    requireAlike(
+        CaptureCalls.RECEIPTS,
+        CaptureCalls.encode(List.of(WINDOW)).signed(ReceiptSource.EVERY_CELL));
   }
 
   @Test
   void itIsBisectedByKeyAndByVersion() {
     Out parts = CaptureCalls.write(CaptureCalls.encode(WINDOW), KeyRange.table(Keys.ACCOUNTS));
     requireAlike(CaptureCalls.PARTS, parts.unsigned(2).signed(0).signed(50));
-    requireAlike(CaptureCalls.SLICES, CaptureCalls.write(CaptureCalls.encode(List.of(WINDOW)), SLICES));
+    requireAlike(
+        CaptureCalls.SLICES, CaptureCalls.write(CaptureCalls.encode(List.of(WINDOW)), SLICES));
   }
 
   @Test
@@ -68,17 +71,20 @@ class LargePieceTest {
   }
 
   private static Out rows(Versions versions) {
-    return CaptureCalls.write(CaptureCalls.write(CaptureCalls.encode(WINDOW), KeyRange.ALL).flag(false), versions);
+    return CaptureCalls.write(
+        CaptureCalls.write(CaptureCalls.encode(WINDOW), KeyRange.ALL).flag(false), versions);
   }
 
   private void requireAlike(Method method, Out question) {
-    assertThat(ask("small", method, question).join()).isEqualTo(ask("roomy", method, question).join());
+    assertThat(ask("small", method, question).join())
+        .isEqualTo(ask("roomy", method, question).join());
   }
 
   private CompletableFuture<byte[]> ask(String node, Method method, Out question) {
     CompletableFuture<In> answer = leader.call(node, method, question, Duration.ofSeconds(9));
     world.runUntil(answer::isDone, Duration.ofSeconds(10));
-    return answer.thenApply(in -> Arrays.copyOfRange(in.array(), in.skip(0), in.skip(0) + in.remaining()));
+    return answer.thenApply(
+        in -> Arrays.copyOfRange(in.array(), in.skip(0), in.skip(0) + in.remaining()));
   }
 
   private void start(String name, long heapBytes) {
@@ -88,7 +94,8 @@ class LargePieceTest {
           @Override
           public Optional<RowHistory> history() {
             return Optional.of(
-                (copy, range, after, through, pages) -> CompletableFuture.runAsync(() -> list(range, pages), node));
+                (copy, range, after, through, pages) ->
+                    CompletableFuture.runAsync(() -> list(range, pages), node));
           }
         };
     CaptureServers.start(SPEC, store, node, Runnable::run, heapBytes);

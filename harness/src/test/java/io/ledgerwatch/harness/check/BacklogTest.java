@@ -1,12 +1,5 @@
 package io.ledgerwatch.harness.check;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.ledgerwatch.audit.capture.Capture;
-import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.api.CopyState;
-import io.ledgerwatch.harness.facts.Facts;
-import io.ledgerwatch.audit.Heartbeat;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,16 +7,22 @@ import static org.mockito.ArgumentMatchers.any;
 import static org.mockito.Mockito.mock;
 import static org.mockito.Mockito.when;
 
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.sim.World;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class BacklogTest {
@@ -74,12 +73,14 @@ class BacklogTest {
                 page.add(30_000, Heartbeat.KEY, null, first.bytes());
               }
               return through > 100_000 || world.nowNanos() < 4000 * World.MILLISECOND
-                  ? failedFuture(new StoreException(StoreException.Kind.UNAVAILABLE, "it restarted"))
+                  ? failedFuture(
+                      new StoreException(StoreException.Kind.UNAVAILABLE, "it restarted"))
                   : completedFuture(new Capture(List.of(), List.of(page)));
             });
     Map<Heartbeat, Long> found = new HashMap<>();
 
-    new CopyReader(world.start("auditor-1"), auditors, keeper, "a", 1).heartbeats(0, heartbeat -> true, found::putAll);
+    new CopyReader(world.start("auditor-1"), auditors, keeper, "a", 1)
+        .heartbeats(0, heartbeat -> true, found::putAll);
     world.run(Duration.ofSeconds(5));
 
     assertThat(found).isEqualTo(Map.of(first, 30_000L));

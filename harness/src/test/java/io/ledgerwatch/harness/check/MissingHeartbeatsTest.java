@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.check;
 
-import io.ledgerwatch.harness.capture.Room;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import io.ledgerwatch.harness.Cells;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.capture.CaptureServers;
+import io.ledgerwatch.harness.capture.Room;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.Specs;
@@ -38,7 +38,8 @@ class MissingHeartbeatsTest {
   void aCopyThatSharesTheOthersTransfersIsPlacedThoughLoadHasStopped() {
     RunSpec spec = Specs.of(bank, 1, 0, 1, 1, 1);
     CaptureServers.start(spec, store, node, Runnable::run);
-    Auditors auditors = new Auditors(node, node, new Layout(store, bank), new Cells(spec), Room.OF_THIS_HEAP);
+    Auditors auditors =
+        new Auditors(node, node, new Layout(store, bank), new Cells(spec), Room.OF_THIS_HEAP);
     auditors.review(List.of(node.self()), Set.of(node.self()));
     Progress from = new Progress(Heartbeat.NONE, 0, Map.of(), Tally.ZERO, Join.State.opening(0));
     Windows windows = new Windows(auditors.layout(), from, 0);

@@ -68,7 +68,13 @@ class ReceiptMemoryTest {
 
     World world = new World(1);
     ReceiptMemory memory =
-        new ReceiptMemory(world.start("auditor-1"), auditors, windows, windows.verified().ordinal(), true, () -> {});
+        new ReceiptMemory(
+            world.start("auditor-1"),
+            auditors,
+            windows,
+            windows.verified().ordinal(),
+            true,
+            () -> {});
     try (MockedStatic<ReceiptSource> sources = mockStatic(ReceiptSource.class)) {
       sources
           .when(() -> ReceiptSource.fetch(any(), any(), anyInt(), anyLong()))

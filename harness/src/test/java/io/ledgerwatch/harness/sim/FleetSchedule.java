@@ -1,8 +1,8 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.harness.Roster;
@@ -159,7 +159,8 @@ final class FleetSchedule extends RunSchedule {
         report);
     require(sinceStrike(entry.namedAt()) < PROMISE_NANOS, Invariant.SETTLES, "named late", report);
     require(
-        report.ending().reasons().stream().noneMatch(one -> one.code() == ReasonCode.CLOSING_INCOMPLETE),
+        report.ending().reasons().stream()
+            .noneMatch(one -> one.code() == ReasonCode.CLOSING_INCOMPLETE),
         Invariant.SETTLES,
         "the close gave up",
         report);

@@ -1,19 +1,19 @@
 package io.ledgerwatch.harness.sim;
 
-import java.util.function.UnaryOperator;
-import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.harness.sim.store.Mode;
-import io.ledgerwatch.audit.ReasonCode;
-import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.harness.sim.store.Plant;
-import io.ledgerwatch.harness.sim.store.Bug;
-import io.ledgerwatch.harness.capture.Room;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.capture.Room;
+import io.ledgerwatch.harness.sim.store.Bug;
+import io.ledgerwatch.harness.sim.store.Mode;
+import io.ledgerwatch.harness.sim.store.Plant;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** Searches that are too large for the lead auditor, played on small runs with small limits. */
@@ -24,21 +24,25 @@ class LittleRoomSimulationTest {
   void theAuditorsWeighWhatALossLeftOfABankThatTheLeaderCannotHold() {
     Room room = new Room(ANY, ANY, ANY, 0, ANY, ANY);
 
-    assertThat(Schedules.requireAllHold(12, with(room, LossSchedule::new))).containsKey("loss counted exactly");
+    assertThat(Schedules.requireAllHold(12, with(room, LossSchedule::new)))
+        .containsKey("loss counted exactly");
   }
 
   @Test
   void aLostCommitIsFoundAmongMoreSlotsThanCanBeReadUnderLoad() {
     Room room = new Room(ANY, ANY, ANY, ANY, ANY, 0);
 
-    assertThat(Schedules.requireAllHold(4, with(room, LostInALargeRun::new))).containsKey("named LOST_ACKED_COMMIT");
+    assertThat(Schedules.requireAllHold(4, with(room, LostInALargeRun::new)))
+        .containsKey("named LOST_ACKED_COMMIT");
   }
 
   @Test
   void aSplitGetsItsCommitThoughNoAnswerHoldsAllOfTheUnverifiedHistory() {
     Room room = new Room(ANY, ANY, 2500, ANY, ANY, ANY);
 
-    assertThat(Schedules.requireAllHold(8, with(room, LittleRoomSimulationTest::splitLongAfterTheProgress)))
+    assertThat(
+            Schedules.requireAllHold(
+                8, with(room, LittleRoomSimulationTest::splitLongAfterTheProgress)))
         .containsKey("one side named");
   }
 
@@ -48,7 +52,13 @@ class LittleRoomSimulationTest {
   }
 
   private static RunSchedule splitLongAfterTheProgress(long seed) {
-    RunSchedule split = (RunSchedule) Schedules.withModes(own -> new OffChainSchedule(own, OffChainSchedule.Fate.SPLITS, Duration.ZERO), Mode.OWN_POSITIONS, Mode.DOWNSTREAM).apply(seed);
+    RunSchedule split =
+        (RunSchedule)
+            Schedules.withModes(
+                    own -> new OffChainSchedule(own, OffChainSchedule.Fate.SPLITS, Duration.ZERO),
+                    Mode.OWN_POSITIONS,
+                    Mode.DOWNSTREAM)
+                .apply(seed);
     split.underLoad(100, 200, () -> split.cluster.copy("follower").goDown(Specs.LOAD.toNanos()));
     return split;
   }
@@ -90,7 +100,8 @@ class LittleRoomSimulationTest {
       AtomicLong freeAt = new AtomicLong();
       return task -> {
         boolean found = !state(node.self()).findings().isEmpty();
-        freeAt.set(Math.max(freeAt.get(), world.nowNanos()) + (found ? spec.maxPause().toNanos() / 2 : 0));
+        freeAt.set(
+            Math.max(freeAt.get(), world.nowNanos()) + (found ? spec.maxPause().toNanos() / 2 : 0));
         node.schedule(Duration.ofNanos(freeAt.get() - world.nowNanos()), task);
       };
     }
@@ -98,7 +109,13 @@ class LittleRoomSimulationTest {
     @Override
     void judge(RunState report) {
       super.judge(report);
-      require(report.findings().get(0).firstProven() && report.ending().reasons().stream().noneMatch(one -> one.code() == ReasonCode.CLOSING_INCOMPLETE), Broken.Invariant.SETTLES, "the close gave up", report);
+      require(
+          report.findings().get(0).firstProven()
+              && report.ending().reasons().stream()
+                  .noneMatch(one -> one.code() == ReasonCode.CLOSING_INCOMPLETE),
+          Broken.Invariant.SETTLES,
+          "the close gave up",
+          report);
     }
   }
 }

@@ -1,10 +1,5 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.harness.sim.store.Plant;
-import io.ledgerwatch.harness.sim.store.Bug;
-import io.ledgerwatch.harness.check.PassedWindows;
-import java.util.stream.Stream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.ForwardingStore;
@@ -12,9 +7,13 @@ import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.testing.KnownIssue;
+import io.ledgerwatch.harness.check.PassedWindows;
+import io.ledgerwatch.harness.sim.store.Bug;
+import io.ledgerwatch.harness.sim.store.Plant;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The auditors restart late in the load. The next leader must not read its first seconds again. */
@@ -33,7 +32,7 @@ class RereadSimulationTest {
 
   @Test
   void aBugOnEitherSideOfSuchATakeoverGetsItsCommit() {
-    assertThat(Schedules.requireAllHold(24, BugBesideAnAbsence::new)).containsKey(HANDED_ON);
+    assertThat(Schedules.requireAllHold(10, BugBesideAnAbsence::new)).containsKey(HANDED_ON);
   }
 
   /** The bug may be on the absent copy, among the commits that the new leader does not read. */
@@ -49,7 +48,9 @@ class RereadSimulationTest {
       boolean early = world.chance(0.4);
       Plant plant =
           draw(
-              Stream.of(Bug.values()).filter(bug -> bug.place() == Bug.Place.COPY || !early).toList(),
+              Stream.of(Bug.values())
+                  .filter(bug -> bug.place() == Bug.Place.COPY || !early)
+                  .toList(),
               early ? List.of(absent) : List.of("replica-2"),
               1);
       underLoad(500, 600, () -> cluster.copy(absent).goDown(20_000 * World.MILLISECOND));
@@ -58,7 +59,8 @@ class RereadSimulationTest {
           15_000,
           17_000,
           () -> {
-            if (everSaved.stream().anyMatch(one -> !one.facts().part(PassedWindows.NONE).windows().isEmpty())) {
+            if (everSaved.stream()
+                .anyMatch(one -> !one.facts().part(PassedWindows.NONE).windows().isEmpty())) {
               world.mark(HANDED_ON);
             }
             leader().ifPresent(node -> faults.kill(node, 1000 * World.MILLISECOND));

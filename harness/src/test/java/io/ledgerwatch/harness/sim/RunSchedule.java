@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.harness.capture.Room;
-import java.util.concurrent.Executor;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
@@ -16,6 +14,7 @@ import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.auditor.AuditorNode;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.auditor.WorkerLink;
+import io.ledgerwatch.harness.capture.Room;
 import io.ledgerwatch.harness.deputy.Deputy;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Saved;
@@ -40,6 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.log.stream;
 
-import java.util.function.Consumer;
-import java.util.function.BiPredicate;
 import io.ledgerwatch.harness.log.format.Cursor;
 import io.ledgerwatch.harness.log.format.Decoder;
 import io.ledgerwatch.harness.log.format.LogEntry;
@@ -10,6 +8,8 @@ import io.ledgerwatch.wire.Out;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 
 /**
  * A prefix of one stream in memory, less a head that was verified and trimmed. Workers and log
