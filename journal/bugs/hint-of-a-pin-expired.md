@@ -6,7 +6,7 @@
 
 **Cause.** Such a node hears of the others' lowest pin with each call. That hint lasted one second, and a caller that was two seconds late had forgotten the others' answers too.
 
-**Fix.** A hint holds until the next one, or until the node has no pin left. A caller goes by its latest answers, however old, and sends one more hint after its last order, so that nothing stays held.
+**Fix.** A hint holds until the next one, or until the node has no pin left. A caller goes by its latest answers, however old, and brings the hints up to date after its last order, so that nothing stays held.
 
 **Test.** `PinBookTest`.
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class PinClient implements Pins, AutoCloseable {
   private static final Duration STRAGGLER_WAIT = Duration.ofMillis(200);
   private static final Duration RETRY = Duration.ofMillis(200);
-  private static final Duration LAST_HINT = Duration.ofMillis(1200);
+  private static final Duration BETWEEN_HINTS = Duration.ofSeconds(1);
   private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** A node that stays away gets no more than this many orders; hints cover the rest. */
@@ -30,11 +30,12 @@ final class PinClient implements Pins, AutoCloseable {
   private final Network network;
   private final ThreadLoop loop = new ThreadLoop("pins");
   private final List<Peer> peers;
-  private long orders;
+  private boolean orderedOfLate;
 
   PinClient(Network network, List<String> nodes) {
     this.network = network;
     this.peers = nodes.stream().map(Peer::new).toList();
+    loop.every(BETWEEN_HINTS, this::renewHints);
   }
 
   @Override
@@ -59,17 +60,20 @@ final class PinClient implements Pins, AutoCloseable {
           long lowest = lowestPin();
           peers.forEach(peer -> peer.add(order, round, lowest));
           loop.schedule(STRAGGLER_WAIT, round::stopWaiting);
-          long number = ++orders;
-          loop.schedule(LAST_HINT, () -> hintIfLast(number));
+          orderedOfLate = true;
         });
     return round.share;
   }
 
   /** A hint tells of the pins before its order, and would hold them on if no other followed. */
-  private void hintIfLast(long order) {
-    if (order == orders) {
-      peers.stream().filter(peer -> !peer.busy).forEach(peer -> peer.send(lowestPin()));
+  private void renewHints() {
+    if (!orderedOfLate) {
+      long lowest = lowestPin();
+      peers.stream()
+          .filter(peer -> !peer.busy && peer.hinted != lowest)
+          .forEach(peer -> peer.send(lowest));
     }
+    orderedOfLate = false;
   }
 
   /** As of the latest answers, however long ago those came. */
@@ -122,6 +126,7 @@ final class PinClient implements Pins, AutoCloseable {
     private Map<String, PinOrder> owed = new HashMap<>();
     private List<Round> rounds = new ArrayList<>();
     private boolean busy;
+    private long hinted = PinBook.UNPINNED;
     long heardAt = loop.nanoTime() - FRESH_NANOS;
     long lowestPin = PinBook.UNPINNED;
     double share;
@@ -146,6 +151,7 @@ final class PinClient implements Pins, AutoCloseable {
       owed = new HashMap<>();
       rounds = new ArrayList<>();
       busy = true;
+      hinted = lowest;
       Out body = new Out().unsigned(lowest);
       sent.values().forEach(order -> order.write(body));
       loop.when(
