@@ -5,7 +5,7 @@ import io.ledgerwatch.audit.copy.KeptReceipts;
 import io.ledgerwatch.harness.auditor.AuditorNode;
 import io.ledgerwatch.harness.auditor.ChangeFile;
 import io.ledgerwatch.harness.auditor.WorkerLink;
-import io.ledgerwatch.harness.capture.Room;
+import io.ledgerwatch.harness.capture.AuditorRoom;
 import io.ledgerwatch.harness.deputy.Deputy;
 import io.ledgerwatch.harness.facts.FactFiles;
 import io.ledgerwatch.harness.log.disk.FileDisk;
@@ -119,7 +119,7 @@ public final class HarnessNode implements AutoCloseable {
             new ChangeFile(dataDir, book::adopt),
             searches,
             tallying,
-            Room.OF_THIS_HEAP,
+            AuditorRoom.OF_THIS_HEAP,
             loop("pulse"),
             Clock.systemUTC(),
             new SecureRandom());

@@ -12,11 +12,11 @@ import io.ledgerwatch.harness.ClosableLoop;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.capture.AuditorRoom;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.capture.CaptureServer;
 import io.ledgerwatch.harness.capture.NotedTallies;
 import io.ledgerwatch.harness.capture.Released;
-import io.ledgerwatch.harness.capture.Room;
 import io.ledgerwatch.harness.capture.SpreadScans;
 import io.ledgerwatch.harness.check.WindowEnd;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -85,7 +85,7 @@ public final class AuditorNode {
       UnjudgedChanges.Disk changes,
       Executor slowWork,
       Executor tallying,
-      Room room,
+      AuditorRoom room,
       Loop pulse,
       Clock wallClock,
       RandomGenerator random) {}
@@ -99,7 +99,7 @@ public final class AuditorNode {
   private final Loop loop;
 
   private final Store plain;
-  private final Room room;
+  private final AuditorRoom room;
   private final Leader.Tools tools;
   private final Roster roster;
   private final FactKeeper keeper;

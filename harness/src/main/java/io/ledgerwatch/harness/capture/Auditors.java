@@ -59,7 +59,7 @@ public final class Auditors {
   private final Network network;
   private final Layout layout;
   private final Cells cells;
-  private final Room room;
+  private final AuditorRoom room;
   private final Dispatcher dispatcher;
   private final Map<Piece, String> holders = new HashMap<>();
   private final Queue<Runnable> waitingSnapshots = new ArrayDeque<>();
@@ -72,7 +72,7 @@ public final class Auditors {
   private Map<String, Long> verified = Map.of();
   private int snapshotsRunning;
 
-  public Auditors(Loop loop, Network network, Layout layout, Cells cells, Room room) {
+  public Auditors(Loop loop, Network network, Layout layout, Cells cells, AuditorRoom room) {
     this.room = room;
     this.cells = cells;
     this.loop = loop;
@@ -90,7 +90,7 @@ public final class Auditors {
     return cells;
   }
 
-  public Room room() {
+  public AuditorRoom room() {
     return room;
   }
 

@@ -85,7 +85,7 @@ public final class CaptureServer {
       SpreadScans spread,
       Network network,
       Executor tallying,
-      Room room) {
+      AuditorRoom room) {
     kept = new Captures(room.keptBytes());
     inHand = new HistoryInHand(room.inHandBytes());
     this.spread = spread;

@@ -18,7 +18,7 @@ public final class CaptureServers {
   static SpreadScans start(
       RunSpec spec, Store store, Network network, Executor tallying, long heapBytes) {
     SpreadScans spread = new SpreadScans(store, store, null, spec.slots(), network, tallying, null);
-    new CaptureServer(spec, store, Map.of(), spread, network, tallying, Room.of(heapBytes));
+    new CaptureServer(spec, store, Map.of(), spread, network, tallying, AuditorRoom.of(heapBytes));
     return spread;
   }
 }

@@ -13,9 +13,9 @@ import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.harness.Cells;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.capture.AuditorRoom;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.capture.CaptureServers;
-import io.ledgerwatch.harness.capture.Room;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.Specs;
@@ -39,7 +39,8 @@ class MissingHeartbeatsTest {
     RunSpec spec = Specs.of(bank, 1, 0, 1, 1, 1);
     CaptureServers.start(spec, store, node, Runnable::run);
     Auditors auditors =
-        new Auditors(node, node, new Layout(store, bank), new Cells(spec), Room.OF_THIS_HEAP);
+        new Auditors(
+            node, node, new Layout(store, bank), new Cells(spec), AuditorRoom.OF_THIS_HEAP);
     auditors.review(List.of(node.self()), Set.of(node.self()));
     Progress from = new Progress(Heartbeat.NONE, 0, Map.of(), Tally.ZERO, Join.State.opening(0));
     Windows windows = new Windows(auditors.layout(), from, 0);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.harness.capture.Room;
+import io.ledgerwatch.harness.capture.AuditorRoom;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
@@ -22,7 +22,7 @@ class LittleRoomSimulationTest {
 
   @Test
   void theAuditorsWeighWhatALossLeftOfABankThatTheLeaderCannotHold() {
-    Room room = new Room(ANY, ANY, ANY, 0, ANY, ANY);
+    AuditorRoom room = new AuditorRoom(ANY, ANY, ANY, 0, ANY, ANY);
 
     assertThat(Schedules.requireAllHold(12, with(room, LossSchedule::new)))
         .containsKey("loss counted exactly");
@@ -30,7 +30,7 @@ class LittleRoomSimulationTest {
 
   @Test
   void aLostCommitIsFoundAmongMoreSlotsThanCanBeReadUnderLoad() {
-    Room room = new Room(ANY, ANY, ANY, ANY, ANY, 0);
+    AuditorRoom room = new AuditorRoom(ANY, ANY, ANY, ANY, ANY, 0);
 
     assertThat(Schedules.requireAllHold(4, with(room, LostInALargeRun::new)))
         .containsKey("named LOST_ACKED_COMMIT");
@@ -38,7 +38,7 @@ class LittleRoomSimulationTest {
 
   @Test
   void aSplitGetsItsCommitThoughNoAnswerHoldsAllOfTheUnverifiedHistory() {
-    Room room = new Room(ANY, ANY, 2500, ANY, ANY, ANY);
+    AuditorRoom room = new AuditorRoom(ANY, ANY, 2500, ANY, ANY, ANY);
 
     assertThat(
             Schedules.requireAllHold(
@@ -63,7 +63,8 @@ class LittleRoomSimulationTest {
     return split;
   }
 
-  private static LongFunction<Schedule> with(Room room, LongFunction<RunSchedule> schedules) {
+  private static LongFunction<Schedule> with(
+      AuditorRoom room, LongFunction<RunSchedule> schedules) {
     return seed -> {
       RunSchedule schedule = schedules.apply(seed);
       schedule.room = room;

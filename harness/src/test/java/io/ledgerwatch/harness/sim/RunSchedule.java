@@ -14,7 +14,7 @@ import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.auditor.AuditorNode;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.auditor.WorkerLink;
-import io.ledgerwatch.harness.capture.Room;
+import io.ledgerwatch.harness.capture.AuditorRoom;
 import io.ledgerwatch.harness.deputy.Deputy;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Saved;
@@ -74,7 +74,7 @@ abstract class RunSchedule extends Schedule {
   boolean leadersDie;
 
   /** What each auditor may hold. With less, a small run takes the ways of a large one. */
-  Room room = Room.OF_THIS_HEAP;
+  AuditorRoom room = AuditorRoom.OF_THIS_HEAP;
 
   private final Map<String, AuditorNode> members = new TreeMap<>();
   private final Map<String, Saved> shelves = new HashMap<>();

@@ -11,12 +11,12 @@ package io.ledgerwatch.harness.capture;
  * @param outcomes unverified ones that a search holds, at 13 bytes each for each of four copies
  * @param slots to read more than these on every member takes a slow core many seconds
  */
-public record Room(
+public record AuditorRoom(
     long keptBytes, long inHandBytes, long answerBytes, long accounts, long outcomes, long slots) {
-  public static final Room OF_THIS_HEAP = of(Runtime.getRuntime().maxMemory());
+  public static final AuditorRoom OF_THIS_HEAP = of(Runtime.getRuntime().maxMemory());
 
-  static Room of(long heapBytes) {
-    return new Room(
+  static AuditorRoom of(long heapBytes) {
+    return new AuditorRoom(
         heapBytes / 3, heapBytes / 4, heapBytes / 24, heapBytes / 200, heapBytes / 100, 300_000);
   }
 }
