@@ -113,6 +113,19 @@ class StoredRunIT {
   }
 
   @Test
+  void aShrinkWhoseFailureDoesNotComeAgainEndsAtItsTime() throws Exception {
+    Path mended = Files.createDirectory(dir.resolve("mended"));
+    unpack("0.4.0", mended);
+    Files.writeString(
+        mended.resolve("failed/state/plan.toml"),
+        "duration = '1s'\nbank = {accounts = 90, total = 900}\nload = {workers = 2, rate = 10}");
+
+    Program shrink = Program.run(mended, "shrink failed --time 1s --jobs 1 --out small");
+    assertThat(shrink.status()).as(shrink.errors()).isEqualTo(3);
+    assertThat(shrink.output()).contains("no try gave missing-leg within 1s");
+  }
+
+  @Test
   void collectsARunWhoseJarsAreNotHere() throws Exception {
     Path fetched = Files.createDirectory(dir.resolve("fetched"));
     unpack("0.2.0", fetched);

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.hunt;
 
+import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.report.view.CampaignPage;
 import io.ledgerwatch.report.view.RunResult;
@@ -54,7 +55,9 @@ public final class CampaignParts {
                     .formatted(
                         model.getKey(),
                         dir,
-                        samePlan ? "--seeds or numbers of parts" : "plans or --also"));
+                        samePlan
+                            ? "--seeds or numbers of parts"
+                            : "plans, --also or releases of Ledgerwatch"));
           }
         });
   }
@@ -65,6 +68,12 @@ public final class CampaignParts {
 
   public boolean havePlan() {
     return !first.plan().isEmpty();
+  }
+
+  public boolean haveAViolation() {
+    return havePlan()
+        && read(RunResult.class, run -> run).values().stream()
+            .anyMatch(run -> run.result.verdict() == Verdict.FAIL);
   }
 
   /** Puts their lines and their kept runs in one folder. */

@@ -64,6 +64,11 @@ final class Shrink {
     return best;
   }
 
+  /** The first try is always made. */
+  boolean isOutOfTime() {
+    return runs > 0 && System.nanoTime() - deadline >= 0;
+  }
+
   /** The last run that failed in the same way. Its folder is kept. */
   Optional<RunProcess> example() {
     return Optional.ofNullable(example);
@@ -111,11 +116,9 @@ final class Shrink {
   private Optional<Plan> firstThatFails(List<Plan> plans)
       throws IOException, InterruptedException, ExecutionException {
     for (Plan plan : plans) {
-      if ((example == null || System.nanoTime() - deadline < 0)
-          && tried.add(plan)
-          && isValid(plan)) {
+      if (!isOutOfTime() && tried.add(plan) && isValid(plan)) {
         boolean fails = false;
-        for (int done = 0; done < tries && !fails; done += jobs) {
+        for (int done = 0; done < tries && !fails && !isOutOfTime(); done += jobs) {
           fails = failures(plan, Math.min(jobs, tries - done)) > 0;
         }
         System.err.println(size(plan) + (fails ? ": fails" : ": does not fail"));

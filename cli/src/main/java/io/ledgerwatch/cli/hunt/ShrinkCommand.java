@@ -55,7 +55,7 @@ public final class ShrinkCommand implements Callable<Integer> {
   @Option(
       names = "--time",
       paramLabel = "TIME",
-      description = "Tries no smaller plan after this long. Default: ${DEFAULT-VALUE}.")
+      description = "Starts no further try after this long. Default: ${DEFAULT-VALUE}.")
   private String time = "30m";
 
   @Override
@@ -85,9 +85,11 @@ public final class ShrinkCommand implements Callable<Integer> {
               .orElse(null);
       if (smallest == null) {
         System.out.println(
-            "NOT REPRODUCED: the run's own plan did not give "
-                + violation.kind()
-                + " again; try more with --tries");
+            shrink.isOutOfTime()
+                ? "NOT REPRODUCED: no try gave %s within %s; allow more with --time"
+                    .formatted(violation.kind(), time)
+                : "NOT REPRODUCED: the run's own plan did not give %s again; try more with --tries"
+                    .formatted(violation.kind()));
         return 3;
       }
       Path file = dir.resolve("plan.toml");

@@ -46,6 +46,19 @@ public final class CollectCommand implements Callable<Integer> {
       return Collector.collect(dirs, out, new Terminal(System.out, false, out)).exitStatus();
     }
     CampaignParts parts = new CampaignParts(dirs);
+    try {
+      return collect(parts);
+    } catch (IOException e) {
+      if (!parts.haveAViolation()) {
+        throw e;
+      }
+      System.err.println(
+          "FAIL: a run found a violation. Not all could be written to " + out + ": " + e);
+      return 1;
+    }
+  }
+
+  private int collect(CampaignParts parts) throws IOException {
     CampaignFolder folder = new CampaignFolder(OutFolder.create(out));
     if (parts.havePlan()) {
       CampaignParts.Whole<RunResult> whole = parts.merge(folder, RunResult.class, run -> run);

@@ -203,6 +203,20 @@ class CampaignPartsTest {
         .isEqualTo(status);
   }
 
+  /** The copy's path would be too long, which fails as a full disk does. */
+  @Test
+  void aViolationIsAFailThoughItsRunCannotBeCopied() throws IOException {
+    Path red = part(PLAN, "1/1", Charter.Stage.STOPPED, "fail");
+    String deep = ("d".repeat(200) + "/").repeat(11);
+    Files.createDirectories(red.resolve("seed-11").resolve(deep));
+
+    assertThat(
+            CommandLine.populateCommand(
+                    new CollectCommand(), red.toString(), "--out=" + dir.resolve(deep))
+                .call())
+        .isOne();
+  }
+
   @Test
   void partsMayDifferInTheCountsOfNodesThatFollowTheirCores() throws IOException {
     PlanFile larger = PLAN.set("harness.worker_nodes=7");
