@@ -151,10 +151,30 @@ final class DoubtAudit {
 
   private boolean isDue(Case one, ToLongFunction<String> checked) {
     return one.through() <= windows.verified().ordinal()
-        || ((one.isOfALeg() || one.isOfASlot())
-            && loop.nanoTime() - one.heardAt > PATIENCE_NANOS
-            && auditors.layout().kind(one.copy()).history() == CopyKind.History.OWN
-            && one.through() <= checked.applyAsLong(one.copy()));
+        || (loop.nanoTime() - one.heardAt > PATIENCE_NANOS
+            && one.through() <= checked.applyAsLong(one.copy())
+            && (isShownByItsHistory(one) || isShownByASnapshot(one)));
+  }
+
+  private boolean isShownByItsHistory(Case one) {
+    return (one.isOfALeg() || one.isOfASlot())
+        && auditors.layout().kind(one.copy()).history() == CopyKind.History.OWN;
+  }
+
+  /**
+   * The copy's stored balances were right after the read, whatever other copies hold the audit up.
+   */
+  private boolean isShownByASnapshot(Case one) {
+    String copy = one.copy();
+    return one.doubt.read().how() == WrongReads.How.NO_SUCH_CHANGE
+        && one.through()
+            <= windows
+                .reach(
+                    window ->
+                        window.isSound()
+                            && !(window.readOn().contains(copy) && window.history(copy).isGap()),
+                    window -> window.snapshots.containsKey(copy))
+                .ordinal();
   }
 
   /** Commits that a failover dropped may explain any read, unless it lacked an acknowledged one. */

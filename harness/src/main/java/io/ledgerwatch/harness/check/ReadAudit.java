@@ -86,6 +86,8 @@ final class ReadAudit {
    */
   private record Alike(String copy, @Nullable CopyState before, boolean provable) {}
 
+  private record Life(String copy, String token) {}
+
   private final long start;
   private final Predicate<String> inOrder;
   private final Map<String, NavigableMap<Long, Listed>> histories = new HashMap<>();
@@ -100,6 +102,9 @@ final class ReadAudit {
 
   /** Readers send each change until the facts have it among these. */
   private JudgedChanges done = JudgedChanges.NONE;
+
+  /** By their ordinals, heartbeats that each copy has shown before its life ended. */
+  private final Map<Life, NavigableMap<Long, Heartbeat>> shownAlive = new HashMap<>();
 
   private boolean didAVerifiedOne;
   private long keptStates;
@@ -137,12 +142,20 @@ final class ReadAudit {
   /** {@code judged} are those that any leader has dealt with. */
   void add(List<BalanceChange> changes, JudgedChanges judged) {
     for (BalanceChange change : changes) {
+      if (change.before() != null && !change.provisional()) {
+        shownAlive(change.copy(), change.before())
+            .put(change.livedThrough().ordinal(), change.livedThrough());
+      }
       if (waiting.size() < MAX_WAITING
           && !done.has(change.serial())
           && !judged.has(change.serial())) {
         hasNews |= !change.equals(waiting.put(change.serial(), change));
       }
     }
+  }
+
+  private NavigableMap<Long, Heartbeat> shownAlive(String copy, CopyState state) {
+    return shownAlive.computeIfAbsent(new Life(copy, state.life()), first -> new TreeMap<>());
   }
 
   /** Whether a change that was read before a window's heartbeat still waits for its history. */
@@ -195,6 +208,7 @@ final class ReadAudit {
       }
     }
     verifiedAt.headMap(knownAfter, true).clear();
+    shownAlive.values().forEach(shown -> shown.headMap(knownAfter, true).clear());
   }
 
   private List<Suspicion> judgeWaiting() {
@@ -278,7 +292,7 @@ final class ReadAudit {
         : marked.getValue();
   }
 
-  private static Suspicion suspicion(Alike alike, List<BalanceChange> changes) {
+  private Suspicion suspicion(Alike alike, List<BalanceChange> changes) {
     BalanceChange first = changes.get(0);
     List<WrongReads.Row> rows =
         changes.stream()
@@ -297,15 +311,23 @@ final class ReadAudit {
     long millis = Math.max(0, changes.get(changes.size() - 1).atMillis() - first.atMillis());
     WrongReads reads = new WrongReads(alike.copy, answers, millis, rows);
     ReadDoubt doubt = new ReadDoubt(reads, first.since(), last.until(), null, false);
-    Question question =
-        alike.provable
-            ? new Question.NextHeartbeat(doubt, last.through())
-            : new Question.Unanswerable(doubt.read());
-    Suspicion.Stage stage =
-        alike.before != null
-            ? new Question.UnlessCrashed(alike.before, question)
-            : alike.provable ? doubt : question;
+    Suspicion.Stage stage = stage(alike, doubt, last.through());
     String origin = "%s at %d ms".formatted(reads.subject(), first.atMillis());
     return new Suspicion(origin, 1, alike.copy, first.since().floor(), stage);
+  }
+
+  /** A crash excuses nothing if the copy is known to have lived on until a later heartbeat. */
+  private Suspicion.Stage stage(Alike alike, ReadDoubt doubt, long through) {
+    Question question =
+        alike.provable
+            ? new Question.NextHeartbeat(doubt, through)
+            : new Question.Unanswerable(doubt.read());
+    if (alike.before == null) {
+      return alike.provable ? doubt : question;
+    }
+    Map.Entry<Long, Heartbeat> later = shownAlive(alike.copy, alike.before).ceilingEntry(through);
+    return alike.provable && later != null
+        ? doubt.endingAt(later.getValue())
+        : new Question.UnlessCrashed(alike.before, question);
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     that was written after that read, and up to which the copy answered without a break
  * @param before the copy's state before the first read. If its adapter cannot tell of restarts,
  *     that is {@link CopyState#UNKNOWN} until the later heartbeat has come, and null from then on
+ * @param livedThrough the latest heartbeat that the copy is known to have shown in that state
  * @param old whether the audit may have been past it when it was read, as when a copy is filled
  *     again. If its history is gone, it counts as a read that was not made
  */
@@ -27,6 +28,7 @@ public record BalanceChange(
     Heartbeat since,
     Heartbeat until,
     @Nullable CopyState before,
+    Heartbeat livedThrough,
     boolean old) {
   /** Each process counts the changes that it sees on each copy. */
   public record Serial(String origin, long number) {}
@@ -43,6 +45,7 @@ public record BalanceChange(
 
   /** The same, once the copy has answered without a break up to a later heartbeat. */
   BalanceChange unbrokenUntil(Heartbeat later) {
-    return new BalanceChange(serial, copy, account, from, to, atMillis, since, later, null, old);
+    return new BalanceChange(
+        serial, copy, account, from, to, atMillis, since, later, null, livedThrough, old);
   }
 }

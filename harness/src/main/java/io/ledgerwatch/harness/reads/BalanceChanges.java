@@ -34,6 +34,11 @@ final class BalanceChanges {
   private CopyState beforeLast = CopyState.UNKNOWN;
   private Heartbeat lastShown = Heartbeat.NONE;
 
+  /** That of the last read after which the copy was found to have lived on. */
+  private Heartbeat lived = Heartbeat.NONE;
+
+  private Heartbeat livedBeforeLast = Heartbeat.NONE;
+
   BalanceChanges(String copy, Supplier<BalanceChange.Serial> serials, Readers.Listener listener) {
     this.copy = copy;
     this.serials = serials;
@@ -74,12 +79,14 @@ final class BalanceChanges {
                 lastShown,
                 wentBack ? lastShown : shown,
                 hasState ? beforeLast : CopyState.UNKNOWN,
+                livedBeforeLast,
                 old));
       }
     }
     last = rows;
     lastMillis = atMillis;
     beforeLast = before;
+    livedBeforeLast = lived;
     lastShown = shown;
     if (!hasState) {
       return changes;
@@ -90,6 +97,7 @@ final class BalanceChanges {
 
   /** Takes the changes of a read that followed the last without a break, and its heartbeat. */
   void unbroken(List<BalanceChange> changes, Heartbeat shown) {
+    lived = shown;
     passOn(changes);
     waiting.addAll(waiting.size() < MAX_WAITING ? changes : List.of());
     List<BalanceChange> counted = new ArrayList<>();
@@ -106,6 +114,7 @@ final class BalanceChanges {
       listener.excused(List.copyOf(waiting));
     }
     waiting.clear();
+    lived = Heartbeat.NONE;
   }
 
   private void passOn(List<BalanceChange> changes) {

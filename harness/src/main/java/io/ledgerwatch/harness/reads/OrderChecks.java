@@ -19,6 +19,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Gives a worker node's commits to the {@link OrderedReads} of each copy that needs them. */
@@ -88,10 +89,13 @@ final class OrderChecks implements OrderedReads.Listener {
     int[] committed = IntStream.range(0, batch.size()).filter(t -> isDone(answers, t)).toArray();
     Longs slots = new Longs(committed.length);
     Longs reached = new Longs(committed.length);
+    List<Receipt> receipts = new ArrayList<>(committed.length);
     for (int t : committed) {
       int last = batch.endWrite(t) - 1;
       slots.add(batch.keys().get(last));
-      reached.add(Receipt.reached(Receipt.read(batch.values(), last)));
+      Receipt receipt = Objects.requireNonNull(Receipt.read(batch.values(), last));
+      receipts.add(receipt);
+      reached.add(Receipt.reached(receipt));
     }
     if (committed.length > 0) {
       OrderedReads.Batch done =
@@ -101,6 +105,7 @@ final class OrderChecks implements OrderedReads.Listener {
               shownBefore(sentAt),
               slots,
               reached,
+              receipts,
               legs(batch, committed, slots, reached));
       copies.forEach(reads -> reads.add(done));
     }

@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.reads;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Receipt;
@@ -39,7 +40,8 @@ final class OrderedReads {
   private static final int FEW_ROWS = 2;
 
   /**
-   * The transfers that one batch committed, by their slots and what those have then reached.
+   * The transfers that one batch committed, by their slots, what those have then reached, and their
+   * receipts.
    *
    * @param since a heartbeat that some copy showed before it was sent
    * @param legs a few, by the place of their transfer
@@ -50,6 +52,7 @@ final class OrderedReads {
       Heartbeat since,
       Longs slots,
       Longs reached,
+      List<Receipt> receipts,
       Map<Integer, Leg> legs) {}
 
   /** Is told what the reads show. */
@@ -77,7 +80,8 @@ final class OrderedReads {
   }
 
   /** One slot that is read, perhaps with an account of its transfer. */
-  private record Asked(Watched watched, long slot, long reached, @Nullable Leg leg) {}
+  private record Asked(
+      Watched watched, long slot, long reached, Receipt receipt, @Nullable Leg leg) {}
 
   /**
    * The rows are the slots, their accounts, the stale accounts and the heartbeat.
@@ -149,7 +153,8 @@ final class OrderedReads {
       int step = whole ? 1 : Math.max(1, batch.slots.size() / FEW_ROWS);
       for (int i = batch.slots.size() - 1; i >= 0; i -= step) {
         Leg leg = whole ? batch.legs.get(i) : null;
-        asked.add(new Asked(one, batch.slots.get(i), batch.reached.get(i), leg));
+        asked.add(
+            new Asked(one, batch.slots.get(i), batch.reached.get(i), batch.receipts.get(i), leg));
       }
     }
     return asked;
@@ -185,6 +190,7 @@ final class OrderedReads {
       judgeSlots(read);
     }
     findStaleLeg(read);
+    findImpossibleValue(read);
     return read;
   }
 
@@ -256,6 +262,38 @@ final class OrderedReads {
           }
         });
     read.waiting.add(suspects.hold(slot.watched.shownIn, question));
+  }
+
+  /** No lag explains a value that is no balance, or a receipt that differs from the one written. */
+  private void findImpossibleValue(Read read) {
+    Values values = read.rows.values();
+    for (int i = 0; i < values.size() - 1; i++) {
+      Receipt written = i < read.asked.size() ? read.asked.get(i).receipt : null;
+      if (!values.isAbsent(i)
+          && !(written == null
+              ? CopyCalls.isBalance(values, i)
+              : mayShareASlot(Receipt.read(values, i), written))) {
+        String right = written == null ? null : written.text();
+        Row row =
+            new Row(
+                How.LATER_READ,
+                read.rows.keys().get(i),
+                read.rows.version(),
+                Text.of(values, i),
+                right);
+        suspects.suspect(
+            written == null
+                ? new Question.NoBalance(row, row.position())
+                : new Question.NotAsWritten(row),
+            read.at);
+        return;
+      }
+    }
+  }
+
+  private static boolean mayShareASlot(@Nullable Receipt shown, Receipt written) {
+    return shown != null
+        && (shown.fences() || shown.sequence() != written.sequence() || shown.equals(written));
   }
 
   /** One stale account of a read is enough to follow. */

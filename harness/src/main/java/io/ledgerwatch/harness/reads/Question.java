@@ -26,6 +26,7 @@ public sealed interface Question extends Suspicion.OfARead
         Question.Unprovable,
         Question.NoBalance,
         Question.GoneBack,
+        Question.NotAsWritten,
         Question.NotFresh,
         Question.OutOfOrder,
         Question.SamePosition,
@@ -64,6 +65,23 @@ public sealed interface Question extends Suspicion.OfARead
     public CompletableFuture<Answer> ask(CopyCalls copy) {
       return copy.heartbeat()
           .thenApply(now -> now.lacks(shown) ? new StillWrong(this) : new Contradicted(read));
+    }
+  }
+
+  /**
+   * A slot had reached a transfer, and did not hold the receipt that its worker wrote. If the slot
+   * is damaged it stays so, and the audit finds it.
+   */
+  record NotAsWritten(Row read) implements Question {
+    @Override
+    public CompletableFuture<Answer> ask(CopyCalls copy) {
+      return copy.readNow(new long[] {read.key()})
+          .thenApply(now -> Text.of(now.values(), 0))
+          .thenApply(
+              now ->
+                  Objects.equals(now, read.right())
+                      ? new Contradicted(read)
+                      : Objects.equals(now, read.got()) ? new StillWrong(this) : Plain.NONE_YET);
     }
   }
 

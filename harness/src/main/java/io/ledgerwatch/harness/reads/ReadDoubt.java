@@ -38,7 +38,7 @@ public record ReadDoubt(
     return reads.rows().get(0);
   }
 
-  ReadDoubt endingAt(Heartbeat later) {
+  public ReadDoubt endingAt(Heartbeat later) {
     return new ReadDoubt(reads, since, later, receipt, usual, unprovable);
   }
 

@@ -25,6 +25,7 @@ public record Suspicion(
     @JsonSubTypes.Type(value = Question.Unprovable.class, name = "unprovable"),
     @JsonSubTypes.Type(value = Question.NoBalance.class, name = "no-balance"),
     @JsonSubTypes.Type(value = Question.GoneBack.class, name = "gone-back"),
+    @JsonSubTypes.Type(value = Question.NotAsWritten.class, name = "not-as-written"),
     @JsonSubTypes.Type(value = Question.NotFresh.class, name = "not-fresh"),
     @JsonSubTypes.Type(value = Question.OutOfOrder.class, name = "out-of-order"),
     @JsonSubTypes.Type(value = Question.SamePosition.class, name = "same-position"),

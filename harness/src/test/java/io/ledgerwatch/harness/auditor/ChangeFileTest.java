@@ -6,8 +6,8 @@ import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.reads.BalanceChange;
 import io.ledgerwatch.harness.reads.JudgedChanges;
-import io.ledgerwatch.harness.reads.SeenChanges;
 import io.ledgerwatch.harness.reads.Suspicions;
+import io.ledgerwatch.harness.reads.ToldChanges;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,8 +58,8 @@ class ChangeFileTest {
 
   @Test
   void aProvisionalChangeOutlivesItsReaderUnlessThatExcusedIt() {
-    BalanceChange left = SeenChanges.in(1, CopyState.UNKNOWN);
-    BalanceChange excused = SeenChanges.in(2, CopyState.UNKNOWN);
+    BalanceChange left = ToldChanges.in(1, CopyState.UNKNOWN);
+    BalanceChange excused = ToldChanges.in(2, CopyState.UNKNOWN);
     UnjudgedChanges first = process();
     first.add(List.of(left, excused));
     first.remove(List.of(excused));
@@ -81,6 +81,6 @@ class ChangeFileTest {
   }
 
   private static BalanceChange change(long window) {
-    return SeenChanges.in(window, new CopyState("life", "", "", 0));
+    return ToldChanges.in(window, new CopyState("life", "", "", 0));
   }
 }

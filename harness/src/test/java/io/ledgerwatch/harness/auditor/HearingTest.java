@@ -18,7 +18,7 @@ import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.log.writer.Courier;
 import io.ledgerwatch.harness.reads.BalanceChange;
-import io.ledgerwatch.harness.reads.SeenChanges;
+import io.ledgerwatch.harness.reads.ToldChanges;
 import io.ledgerwatch.harness.sim.SimChanges;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
@@ -103,7 +103,7 @@ class HearingTest {
 
   @Test
   void theChangesOfBalancesThatANodeHadReadGoToTheAudit() {
-    changes.append(List.of(SeenChanges.in(1, null)));
+    changes.append(List.of(ToldChanges.in(1, null)));
 
     speakFor(Facts.NONE, WORKER);
 
@@ -112,9 +112,9 @@ class HearingTest {
 
   @Test
   void soDoThoseThatItGoesOnReadingWhileItIsCutOff() {
-    changes.append(List.of(SeenChanges.in(1, null)));
+    changes.append(List.of(ToldChanges.in(1, null)));
     speakFor(Facts.NONE, WORKER);
-    List<BalanceChange> later = List.of(SeenChanges.in(2, null));
+    List<BalanceChange> later = List.of(ToldChanges.in(2, null));
     changes.append(later);
 
     speakFor(Facts.NONE, WORKER);

@@ -9,8 +9,8 @@ import io.ledgerwatch.harness.reads.BalanceChange;
 import io.ledgerwatch.harness.reads.JudgedChanges;
 import io.ledgerwatch.harness.reads.Question;
 import io.ledgerwatch.harness.reads.ReadDoubt;
-import io.ledgerwatch.harness.reads.SeenChanges;
 import io.ledgerwatch.harness.reads.Suspicion;
+import io.ledgerwatch.harness.reads.ToldChanges;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -104,7 +104,7 @@ class LateBalanceChangeTest {
   }
 
   private static BalanceChange shown(long number, long balance) {
-    return SeenChanges.of(number, "primary", 100, balance, heartbeat(4), heartbeat(7), null);
+    return ToldChanges.of(number, "primary", 100, balance, heartbeat(4), heartbeat(7), null);
   }
 
   private static Heartbeat heartbeat(long ordinal) {

@@ -2,14 +2,15 @@ package io.ledgerwatch.harness.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.capture.Watched;
 import io.ledgerwatch.harness.reads.BalanceChange;
 import io.ledgerwatch.harness.reads.JudgedChanges;
 import io.ledgerwatch.harness.reads.Question;
 import io.ledgerwatch.harness.reads.ReadDoubt;
-import io.ledgerwatch.harness.reads.SeenChanges;
 import io.ledgerwatch.harness.reads.Suspicion;
+import io.ledgerwatch.harness.reads.ToldChanges;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,17 @@ class ReadAuditTest {
         .matches(one -> one.stage() instanceof Question.Unanswerable);
   }
 
+  @Test
+  void noLaterCrashExcusesABalanceAfterWhichTheCopyLivedOn() {
+    CopyState life = new CopyState("first", "1", "", 0);
+    BalanceChange wrong = ToldChanges.of(1, "primary", 100, 42, heartbeat(4), heartbeat(4), life);
+    BalanceChange last = ToldChanges.of(2, "primary", 100, 43, heartbeat(5), heartbeat(5), life);
+    judge(ToldChanges.of(3, "primary", 100, 103, heartbeat(6), heartbeat(6), life));
+
+    assertThat(judge(wrong).get(0).stage()).isInstanceOf(ReadDoubt.class);
+    assertThat(judge(last).get(0).stage()).isInstanceOf(Question.UnlessCrashed.class);
+  }
+
   private List<Suspicion> judge(BalanceChange change) {
     audit.add(List.of(change), JudgedChanges.NONE);
     ReadAudit.Judged result = audit.judge(20);
@@ -97,7 +109,7 @@ class ReadAuditTest {
   }
 
   private BalanceChange change(String copy, long from, long to, long since, Heartbeat until) {
-    return SeenChanges.of(++serials, copy, from, to, heartbeat(since), until, null);
+    return ToldChanges.of(++serials, copy, from, to, heartbeat(since), until, null);
   }
 
   private static Heartbeat heartbeat(long ordinal) {

@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -49,6 +50,9 @@ public final class MisreadStore {
 
   public Misread misread = NONE;
   public Misread misreadLatest = NONE;
+
+  /** Alters each value that replica-1 reads. */
+  public BiFunction<Long, byte[], byte[]> garble = (key, value) -> value;
 
   /** The position that reads for writing come from; the newest if that is lower. */
   public long latestAt = Long.MAX_VALUE;
@@ -142,7 +146,8 @@ public final class MisreadStore {
     requireHeld(position, position);
     Rows answer = new Rows(position, keys.length);
     for (long key : keys) {
-      answer.add(key, at(key, misread.position(copy, key, position)));
+      byte[] value = at(key, misread.position(copy, key, position));
+      answer.add(key, value == null || copy.equals("primary") ? value : garble.apply(key, value));
     }
     return answer;
   }

@@ -312,7 +312,7 @@ final class WrongAnswerSchedule extends RunSchedule {
         right.readAt());
   }
 
-  private static Values with(Values right, int row, String wrong) {
+  static Values with(Values right, int row, String wrong) {
     Values values = new Values(right.size());
     for (int i = 0; i < right.size(); i++) {
       values.add(

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.worker;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CopyKind;
@@ -137,6 +138,23 @@ class WorkerReadsTest {
         400);
     misreadReplica(MisreadStore.NONE, 500);
     assertFound(How.ORDER, "replica-1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Keys.ACCOUNTS, Keys.RECEIPTS})
+  void aMemberMustGiveBalancesAndTheReceiptsThatWereWritten(int table) {
+    startWithNoPast();
+    String form = table == Keys.ACCOUNTS ? "-1%s" : "%s000";
+    store.garble =
+        (key, value) ->
+            Keys.table(key) == table
+                ? form.formatted(new String(value, US_ASCII)).getBytes(US_ASCII)
+                : value;
+    run(200);
+    store.garble = (key, value) -> value;
+    run(500);
+
+    assertFound(How.LATER_READ, "replica-1");
   }
 
   @Test

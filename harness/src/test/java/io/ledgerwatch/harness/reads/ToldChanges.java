@@ -4,8 +4,8 @@ import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.audit.Heartbeat;
 
 /** Changes of account 7, as a reader tells of them. */
-public final class SeenChanges {
-  private SeenChanges() {}
+public final class ToldChanges {
+  private ToldChanges() {}
 
   public static BalanceChange of(
       long number,
@@ -25,6 +25,7 @@ public final class SeenChanges {
         since,
         until,
         before,
+        since,
         false);
   }
 
