@@ -74,7 +74,7 @@ final class Assembler {
     this.from = from;
     this.unjudged = unjudged;
     balances = new Balances(from.spelling(), firstBalance);
-    given = new GivenCommits(from.horizon(), remembered);
+    given = new GivenCommits(from.horizon(), from.all(), remembered);
     links = new BrokenLinks(from.values(), balances::read);
     givenOffset = from.given();
     inRun = givenOffset != Bookmark.NONE || from.runMillis() == 0;
@@ -83,6 +83,15 @@ final class Assembler {
 
   void recall(Rows accounts) {
     balances.recall(accounts);
+  }
+
+  /** Where the transaction topic is read from again, if it now begins at this offset. */
+  long recallFrom(long kept) {
+    if (kept <= from.recallFrom() || kept > from.given()) {
+      return from.recallFrom();
+    }
+    given.forgetNames();
+    return kept;
   }
 
   void add(Lane lane) {
@@ -196,6 +205,7 @@ final class Assembler {
         from.markSent(),
         from.runMillis(),
         given.horizon(),
+        given.all(),
         Math.max(from.recallFrom(), given.oldestOffset()),
         givenOffset,
         places,

@@ -10,6 +10,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param sentFrom a time by Kafka's stamps before which the run has no record
  * @param markSent Kafka's stamp on the run's mark
  * @param runMillis when the store committed the run's mark; 0 if that came in a snapshot
+ * @param all every commit that was given, also those that are not behind the horizon
  * @param recallFrom the offset in the transaction topic of the oldest commit that is not behind the
  *     horizon
  * @param given the offset there of the last commit that was given, or {@link #NONE}
@@ -21,6 +22,7 @@ record Bookmark(
     long markSent,
     long runMillis,
     OldCommits horizon,
+    OldCommits all,
     long recallFrom,
     long given,
     Map<String, Lane.Place> lanes,
@@ -42,6 +44,7 @@ record Bookmark(
                 : Math.min(sentMillis, mark.millis()) - SLACK_MILLIS),
         sentMillis,
         mark.millis(),
+        OldCommits.before(mark),
         OldCommits.before(mark),
         NONE,
         NONE,

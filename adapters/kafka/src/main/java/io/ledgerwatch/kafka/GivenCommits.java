@@ -15,22 +15,36 @@ final class GivenCommits {
   private final LinkedHashMap<String, Given> recent = new LinkedHashMap<>();
   private OldCommits horizon;
 
+  /** The horizon that the latest commits would make, if they could no longer be recalled. */
+  private OldCommits all;
+
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Given(SourceCommit commit, long offset, long @Nullable [] contents) {}
 
-  GivenCommits(OldCommits horizon, int capacity) {
+  GivenCommits(OldCommits horizon, OldCommits all, int capacity) {
+    this.all = all;
     this.horizon = horizon;
     this.capacity = capacity;
   }
 
   /** {@code contents} are those of all its rows, sorted, if they are known. */
   void add(SourceCommit commit, long offset, long @Nullable [] contents) {
+    all = all.with(commit);
     recent.put(commit.id(), new Given(commit, offset, contents));
     if (recent.size() > capacity) {
       Iterator<Given> oldest = recent.values().iterator();
       horizon = horizon.with(oldest.next().commit);
       oldest.remove();
     }
+  }
+
+  /** The records of some of the latest have expired, so none is known by name. */
+  void forgetNames() {
+    horizon = all;
+  }
+
+  OldCommits all() {
+    return all;
   }
 
   /** Takes a record of a commit that an earlier reader gave. */

@@ -279,7 +279,11 @@ final class TopicReader implements FollowedLog {
       long offset = first == null ? ends.getOrDefault(partition, 0L) : first.offset();
       if (partition.equals(options.transactions())) {
         checks.mayHaveBeenReadBelow(knowsWhatWasRead ? 0 : ends.getOrDefault(partition, 0L));
-        consumer.seek(partition, from.recallFrom() == Bookmark.NONE ? offset : from.recallFrom());
+        consumer.seek(
+            partition,
+            from.recallFrom() == Bookmark.NONE
+                ? offset
+                : commits.recallFrom(starts.getOrDefault(partition, 0L)));
         continue;
       }
       boolean trimmed = offset > 0 && offset <= starts.getOrDefault(partition, 0L);

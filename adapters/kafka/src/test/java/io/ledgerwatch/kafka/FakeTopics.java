@@ -35,6 +35,9 @@ final class FakeTopics {
   /** From where an open Kafka transaction holds a partition back. */
   final Map<TopicPartition, Integer> held = new HashMap<>();
 
+  /** Where retention has left a partition to begin. */
+  final Map<TopicPartition, Long> starts = new HashMap<>();
+
   Optional<Boolean> compacts = Optional.of(false);
   int epoch;
   private long millis = 2000;
@@ -121,7 +124,8 @@ final class FakeTopics {
     @Override
     public synchronized Map<TopicPartition, Long> beginningOffsets(
         Collection<TopicPartition> partitions) {
-      return partitions.stream().collect(Collectors.toMap(one -> one, one -> 0L));
+      return partitions.stream()
+          .collect(Collectors.toMap(one -> one, one -> starts.getOrDefault(one, 0L)));
     }
 
     @Override
@@ -153,7 +157,7 @@ final class FakeTopics {
           (partition, log) -> {
             if (assignment().contains(partition) && !paused().contains(partition)) {
               int from = (int) position(partition);
-              if (from > log.size()) {
+              if (from > log.size() || from < starts.getOrDefault(partition, 0L)) {
                 throw new OffsetOutOfRangeException(Map.of(partition, (long) from));
               }
               int end = held.getOrDefault(partition, log.size());

@@ -328,6 +328,19 @@ class TopicReaderTest {
     assertThat(given.size()).isEqualTo(writes(0, TRANSFER).size());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReaderStartsAgainAfterOldCommitsHaveExpiredAndStillKnowsTheirRepeats(boolean mysql) {
+    connector = connector(mysql);
+    send(0, TRANSFER);
+    read();
+    topics.starts.put(FakeTopics.partition(FakeConnector.TRANSACTIONS), 20L);
+    restart();
+    send(5, COMMITS);
+
+    expectSound();
+  }
+
   @Test
   void aReaderWithAnEmptyDiskTellsACutByTheLeadersEpoch() {
     send(0, TRANSFER);

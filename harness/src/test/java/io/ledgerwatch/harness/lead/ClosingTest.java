@@ -391,4 +391,15 @@ class ClosingTest {
         .asString()
         .startsWith("Nobody spoke for auditor-2, log-3 at the close.");
   }
+
+  @Test
+  void butNoAuditorWhoseLauncherHasReadItsDisk() {
+    close.lastWord = new CompletableFuture<>();
+    close.keeper.learn(Witnesses.testified("auditor-2"));
+
+    run(30);
+
+    assertThat(ending).isEqualTo(Close.PASS);
+    assertThat(close.keeper.facts().skipped()).isEmpty();
+  }
 }
