@@ -82,16 +82,28 @@ final class SnapshotExaminer {
                     failure.check().name().toLowerCase(Locale.ROOT), copy, windows.position(end)),
             "Bisected the captured snapshot by key, against an earlier one and the history between.",
             "Read the wrong rows again, at the copy's newest version.");
-    Consumer<Exhibit.Row> file =
-        row -> keeper.file(List.of(row), failure.check(), failure.at(), steps);
+    Consumer<Exhibit> file = row -> keeper.file(List.of(row), failure.check(), failure.at(), steps);
     return found.thenCompose(
         rows -> rows.isEmpty() ? beforeItSpread(end, copy, file) : watch(end, rows, file));
   }
 
   private CompletableFuture<Boolean> watch(
-      Window end, List<Exhibit.Row> rows, Consumer<Exhibit.Row> file) {
+      Window end, List<Exhibit.Row> rows, Consumer<Exhibit> file) {
+    AddedRows added = new AddedRows(loop, auditors, windows, keeper.judge().setting());
     return Futures.all(
-            rows.stream().map(row -> watcher.watch(row, end.own(row.copy()), file)).toList())
+            rows.stream()
+                .map(
+                    row ->
+                        added
+                            .place(row)
+                            .thenCompose(
+                                step -> {
+                                  step.ifPresent(file);
+                                  return step.isPresent()
+                                      ? CompletableFuture.<Void>completedFuture(null)
+                                      : watcher.watch(row, end.own(row.copy()), file::accept);
+                                }))
+                .toList())
         .thenApply(done -> !rows.isEmpty());
   }
 
@@ -100,7 +112,7 @@ final class SnapshotExaminer {
    * row that went wrong on one of those is then compared at the heartbeat before that.
    */
   private CompletableFuture<Boolean> beforeItSpread(
-      Window end, String copy, Consumer<Exhibit.Row> file) {
+      Window end, String copy, Consumer<Exhibit> file) {
     Window start = windows.lastSnapshot(end, copy);
     Anomaly first =
         anomalies()

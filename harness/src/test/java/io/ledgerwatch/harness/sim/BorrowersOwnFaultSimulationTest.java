@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,18 @@ class BorrowersOwnFaultSimulationTest {
   @Test
   void alsoIfThatMemberIsTheLender() {
     play("primary");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "with no history, a borrower is not examined once its lender is wrong",
+      failsWith = "only \\[primary] blamed.*unexamined \\[[^\\]]*follower]")
+  void andIfTheStoreHasNoHistory() {
+    Schedules.requireAllHold(
+        1,
+        Schedules.where(
+            seed -> new TwoFaults(-seed, "primary"),
+            one -> one.modes.equals(Set.of(Mode.DOWNSTREAM, Mode.BORROWED, Mode.NO_HISTORY))));
   }
 
   private static void play(String member) {

@@ -179,7 +179,8 @@ class BugSchedule extends RunSchedule {
     if (plant.bug().place() == Bug.Place.READ) {
       return entry.goodThrough() < entry.badAt();
     }
-    if (plant.struck().isEmpty()) {
+    // Numbers slip with the next commit, which may be a heartbeat.
+    if (plant.struck().isEmpty() || plant.bug() == Bug.SLIPPED_NUMBERS) {
       return entry.goodThrough() <= plant.rightThrough() && plant.readsWrongFrom() <= entry.badAt();
     }
     return plant.hasUndone(cluster, entry.badAt())

@@ -1,8 +1,10 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -13,6 +15,22 @@ class LongEmptyReadsSimulationTest {
   void thatIsAWrongReadAndNoLoss() {
     Schedules.requireAllHold(
         2, Schedules.where(NoRows::new, one -> one.modes.equals(Set.of(Mode.NO_HISTORY))));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "only a member that is known not to have restarted is taken to misread",
+      failsWith = "no row was lost.*lost-history-[0-9]+-replica-2")
+  void soItIsIfTheStoreReportsNoRestarts() {
+    Schedules.requireAllHold(
+        1,
+        Schedules.where(
+            seed -> {
+              NoRows schedule = new NoRows(seed);
+              schedule.cluster.telling = state -> CopyState.UNKNOWN;
+              return schedule;
+            },
+            one -> one.modes.equals(Set.of(Mode.NO_HISTORY))));
   }
 
   private static final class NoRows extends RunSchedule {
