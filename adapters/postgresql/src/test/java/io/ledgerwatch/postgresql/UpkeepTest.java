@@ -155,6 +155,32 @@ class UpkeepTest extends OnASharedServer {
   }
 
   @Test
+  void aLargeTablesCopyGivesTheOldRowsThatItsUpdatesLack() throws SQLException {
+    try (Run run = new Run("large")) {
+      server.execute("INSERT INTO large.account SELECT id, id FROM generate_series(1, 210000) id");
+      long start = run.bank.newest("primary");
+      server.execute("SET search_path = large;" + SharedServer.SWAP.replace("FULL", "DEFAULT"));
+      server.execute("UPDATE account SET balance = 0 WHERE id IN (7, 209999); RESET search_path");
+
+      assertThat(run.changes(start))
+          .extracting(Change::before, Change::after)
+          .containsExactlyInAnyOrder(tuple("7", "0"), tuple("209999", "0"));
+    }
+  }
+
+  @Test
+  void aCommitThatIsTooLargeToReadIsNotCutShortBehindASavepoint() throws SQLException {
+    try (Run run = new Run("nested")) {
+      long start = run.bank.newest("primary");
+      server.execute("SET search_path = nested;" + SharedServer.SWAP.replace("FULL", "DEFAULT"));
+      server.execute(
+          "BEGIN; SAVEPOINT s; INSERT INTO account (id, balance) SELECT generate_series(1, 210000), 1; COMMIT; RESET search_path");
+
+      soon().untilAsserted(() -> assertCollected(run, start, "a large commit"));
+    }
+  }
+
+  @Test
   void aFileThatNobodyListedLeavesAGapAndNoHalfCommits() throws SQLException {
     try (Run run = new Run("hasty")) {
       long start = run.bank.newest("primary");

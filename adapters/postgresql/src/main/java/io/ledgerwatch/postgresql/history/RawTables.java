@@ -79,14 +79,20 @@ final class RawTables {
     return !coming.isEmpty();
   }
 
-  /** The copy of a large bank into a new file would not fit in memory. */
+  /** The copy of a large bank into a new file fits in memory only if it is folded. */
   boolean wants(TableFile file, RawTransaction transaction) {
-    boolean wanted =
-        transaction.writes.size() < SeenRows.MOST || (withOldRows && current.contains(file));
-    if (!wanted) {
+    if (transaction.writes.size() < LastValues.MOST_OBJECTS
+        || (withOldRows && current.contains(file))) {
+      return true;
+    }
+    if (!current.contains(file) && !transaction.unread.contains(file)) {
+      transaction.fold(file);
+    }
+    boolean hasRoom = transaction.writes.size() < LastValues.MOST_OBJECTS / 2;
+    if (!hasRoom) {
       transaction.unread.add(file);
     }
-    return wanted;
+    return hasRoom;
   }
 
   /** Takes the place of each record. */
@@ -120,7 +126,9 @@ final class RawTables {
     if (awaitsFiles() || !withOldRows) {
       seen.take(transaction);
     }
-    if (lsn > after && !Collections.disjoint(current, transaction.unread)) {
+    if (lsn > after
+        && !(Collections.disjoint(current, transaction.unread)
+            && Collections.disjoint(current, transaction.folded.keySet()))) {
       throw new NotPlain("a large commit beside a table with no REPLICA IDENTITY FULL");
     }
     List<RowChange> changes = new ArrayList<>(transaction.writes.size());
@@ -220,7 +228,7 @@ final class RawTables {
     if (!acts.contains(new Truncates(next.oid))) {
       return seen.differences(old, next);
     }
-    if (transaction.unread.contains(next)) {
+    if (!transaction.listsAll(next)) {
       throw new NotPlain("a large table that is emptied and filled again in one commit");
     }
     List<RowChange> changes = new ArrayList<>();

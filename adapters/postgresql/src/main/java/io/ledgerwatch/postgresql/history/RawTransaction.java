@@ -44,15 +44,40 @@ final class RawTransaction {
   final List<Written> writes = new ArrayList<>(4);
   final List<Act> acts = new ArrayList<>();
 
-  /** Files that have more writes than are listed. */
+  /** The outcome of the writes to a file that came before those that are listed. */
+  final Map<TableFile, LastValues> folded = new HashMap<>();
+
+  /** Files that have more writes than are listed or folded. */
   final Set<TableFile> unread = new HashSet<>();
 
   /** By their ids, the long values of the row that is about to be written. */
   final Map<Integer, ByteArrayOutputStream> pieces = new HashMap<>();
 
+  /** Makes room, by keeping only the outcome of its writes to a file so far. */
+  void fold(TableFile file) {
+    LastValues values = folded.computeIfAbsent(file, any -> new LastValues());
+    for (Written write : writes.stream().filter(each -> each.file.equals(file)).toList()) {
+      if (write.change == null) {
+        values.forget();
+      } else {
+        values.put(write.change.key(), write.change.after());
+      }
+    }
+    writes.removeIf(write -> write.file.equals(file));
+  }
+
+  /** Whether each of its writes to a file is listed. */
+  boolean listsAll(TableFile file) {
+    return !unread.contains(file) && !folded.containsKey(file);
+  }
+
   /** Takes in the subtransactions that commit with it. */
   void adopt(List<RawTransaction> children) {
     for (RawTransaction child : children) {
+      // Folded writes have lost their places, so they cannot be put in order with another's.
+      unread.addAll(child.folded.keySet());
+      child.writes.stream().map(Written::file).filter(folded::containsKey).forEach(unread::add);
+      unread.addAll(child.unread);
       writes.addAll(child.writes);
       acts.addAll(child.acts);
     }
