@@ -9,11 +9,13 @@ import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
@@ -204,6 +206,31 @@ class MysqlReplicasTest extends LedgersOnServers {
     // The second member has super_read_only.
     assertThatThrownBy(() -> adapter.claim(first.apply(2), NEEDS))
         .hasMessageContaining("List every replica");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "an applier with limited rights may refuse an object whose definer it lacks",
+      failsWith = "views with no definer]\\s+Expecting empty but was: \\[\"report")
+  void anUnlistedReplicaGetsNoViewWhoseDefinerItLacks(@TempDir Path dir) throws IOException {
+    Path setup =
+        Files.writeString(
+            dir.resolve("bank.sql"),
+            "CREATE TABLE account (id bigint PRIMARY KEY, balance bigint); CREATE VIEW report AS SELECT 1");
+    StoreSettings all = asAdmin("viewed", dir).withOptions(Map.of("setup", setup.toString()));
+    StoreSettings alone =
+        new StoreSettings(all.endpoints().subList(0, 1), "viewed", false, all.options());
+    String orphans =
+        "SELECT table_name FROM information_schema.views WHERE table_schema = 'viewed'"
+            + " AND definer NOT IN (SELECT concat(user, '@', host) FROM mysql.user)";
+
+    adapter.claim(alone, NEEDS);
+    newest(2);
+    List<String> views =
+        cluster.admin(2).once(LIMIT, on -> Sql.list(on, row -> row.getString(1), orphans));
+    adapter.remove(alone);
+
+    assertThat(views).as("views with no definer").isEmpty();
   }
 
   @Test
