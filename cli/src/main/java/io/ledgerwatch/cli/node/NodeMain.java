@@ -79,8 +79,13 @@ public final class NodeMain {
         Servers.of(wiring.settings()).all().stream().map(server -> server.node().name()).toList();
     UnaryOperator<Store> partitioned =
         store -> CutOffStore.whenever(store, () -> cuts.hides(members));
+    Optional<String> mark = fleetRun.map(Identity::run).or(() -> RunFolder.read(folder.claimed()));
     UnaryOperator<Store> leased =
-        store -> fleetRun.map(run -> leased(store, wiring, run)).orElse(store);
+        real -> {
+          Store store =
+              mark.isPresent() ? new WithoutEarlierRuns(real, mark.get(), System::nanoTime) : real;
+          return fleetRun.map(run -> leased(store, wiring, run)).orElse(store);
+        };
     return switch (role) {
       case WORKER, LOG, AUDITOR ->
           HarnessNode.start(
@@ -91,11 +96,7 @@ public final class NodeMain {
               new TenthsFile(folder.tenths(name)));
       case COMMIT, STORAGE, GATEWAY ->
           wiring.hostedStore().orElseThrow().start(network, data, folder.planted());
-      case READER -> {
-        String mark =
-            fleetRun.map(Identity::run).or(() -> RunFolder.read(folder.claimed())).orElseThrow();
-        yield ReaderNode.start(connection.logOpener(mark), network, data);
-      }
+      case READER -> ReaderNode.start(connection.logOpener(mark.orElseThrow()), network, data);
       case FOLLOWER ->
           FollowerNode.start(partitioned.apply(connection.openAdapter()), network, data);
       case MEMBER -> throw new IllegalArgumentException("a member is its store's own program");

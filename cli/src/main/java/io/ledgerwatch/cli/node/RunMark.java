@@ -9,6 +9,7 @@ import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.api.Values;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -20,7 +21,7 @@ import java.util.function.Predicate;
  * removes it with the run's other rows.
  */
 public record RunMark(Store store) {
-  private static final long KEY = Keys.of(Keys.MARKERS, 1 << 22);
+  static final long KEY = Keys.of(Keys.MARKERS, 1 << 22);
   private static final String ENDED = " 0";
 
   /** What a real store says when it is asked whether a run holds its prefix. */
@@ -55,7 +56,7 @@ public record RunMark(Store store) {
 
   /** Lets no host come back to this run, and tells whether the prefix is still its to release. */
   public boolean end(String run) {
-    String ended = run.split(" ", -1)[0] + ENDED;
+    String ended = number(run) + ENDED;
     Predicate<String> ours = now -> now.isEmpty() || now.equals(run) || now.equals(ended);
     return replace(ours, ended)
         || read().flatMap(RunMark::standing).filter(ours.negate()).isEmpty();
@@ -80,6 +81,16 @@ public record RunMark(Store store) {
 
   private static Optional<String> standing(LatestRows row) {
     return Optional.of(text(row)).filter(mark -> mark.matches("[0-9]+(( [0-9]+){3})?"));
+  }
+
+  /** Whether a read of the mark gave that of another run than this one, ended or not. */
+  static boolean isAnothers(Values row, String run) {
+    String mark = row.size() == 1 ? text(row) : "";
+    return mark.matches("[0-9]+( [0-9]+)*") && !number(mark).equals(number(run));
+  }
+
+  private static String number(String mark) {
+    return mark.split(" ", -1)[0];
   }
 
   private static Word word(String mark, String run) {
@@ -112,7 +123,11 @@ public record RunMark(Store store) {
   }
 
   private static String text(LatestRows row) {
-    byte[] value = row.values().get(0);
+    return text(row.values());
+  }
+
+  private static String text(Values row) {
+    byte[] value = row.get(0);
     return value == null ? "" : new String(value, UTF_8);
   }
 }
