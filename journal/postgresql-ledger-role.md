@@ -20,7 +20,7 @@ Nobody can be denied what `PUBLIC` has, and every function is executable by `PUB
 
 ## Checks
 
-At first they stayed with the login, in a read-only transaction that is rolled back, in which the server refuses writes and `setval`. Under another role, row security and the statistics views would silently show a check fewer rows, and a check that finds no row passes. A superuser's now have [a role that sees everything](bugs/postgresql-checks-had-every-right.md).
+They stay with the login, in a read-only transaction that is rolled back, in which the server refuses writes and `setval`. Under another role, row security and the statistics views would silently show a check fewer rows, and a check that finds no row passes. One that could act on the server is [refused](bugs/postgresql-checks-had-every-right.md).
 
 ## Repeats at repeatable read
 

@@ -4,8 +4,10 @@
 
 **Cause.** A read-only transaction stops only writes to tables.
 
-**Fix.** A superuser's checks run as a role with `BYPASSRLS`, `pg_read_all_data` and `pg_monitor`. `pg_read_all_data` alone needs no new role, but hides rows and statistics, and a check that finds no row passes. Slots and a login's own sessions are governed by no grant, so a check that names those functions is refused.
+**Fix.** A check is refused if it calls a function on slots or sessions, also through functions and views. So is a superuser's that calls a volatile native function which the server keeps from `pg_monitor`. A name that is built at run time is not seen.
 
-**Test.** Three in `OwnChecksTest`.
+The first fix ran a superuser's checks as a role with `BYPASSRLS`, `pg_read_all_data` and `pg_monitor`. A model tester of it showed that `information_schema` hides constraints from that role, which failed a sound run and could pass a bad one. It also had no user mappings. That role is gone.
 
-**Cost.** A superuser must grant restricted functions to `pg_monitor`. One more role stays until `clean`.
+**Test.** Four in `OwnChecksTest`.
+
+**Cost.** A superuser must grant restricted functions to `pg_monitor`.

@@ -110,6 +110,18 @@ class OwnChecksTest extends OnASharedServer {
   }
 
   @Test
+  void aWordThatOnlyLooksLikeSuchAFunctionIsNot() throws Exception {
+    server.execute(
+        """
+        CREATE FUNCTION cancel(pid int) RETURNS boolean RETURN pg_cancel_backend(pid);
+        CREATE SCHEMA dba; CREATE FUNCTION dba.length(pid int) RETURNS boolean RETURN cancel(pid)""");
+
+    assertThat(rows("primary", "select length('cancel')").rows()).containsExactly(List.of("6"));
+    assertThatThrownBy(() -> ADAPTER.prepareCheck(settings, query("select dba.length(0)")))
+        .hasMessageContaining("could call pg_cancel_backend");
+  }
+
+  @Test
   void aSuperusersCheckSeesEverythingAndMayOnlyRead() throws Exception {
     server.execute("CREATE TABLE hidden AS SELECT 1; ALTER TABLE hidden ENABLE ROW LEVEL SECURITY");
     String user = Files.writeString(dir.resolve("user"), "admin").toString();
@@ -126,14 +138,16 @@ class OwnChecksTest extends OnASharedServer {
 
     ADAPTER.prepareCheck(admins, reads);
     assertThatThrownBy(() -> ADAPTER.prepareCheck(admins, resets))
-        .hasMessageContainingAll("permission denied", "TO pg_monitor");
+        .hasMessageContainingAll("could call pg_stat_reset", "TO pg_monitor");
     try (Store theirs = ADAPTER.open(admins);
         Snapshot snapshot = theirs.snapshots().orElseThrow().open("primary").join()) {
       assertThat(snapshot.check(reads).join().rows()).containsExactly(List.of("1", "t"));
-      assertThatThrownBy(snapshot.check(resets)::join).hasMessageContaining("permission denied");
+      CheckQuery keys =
+          query(
+              "select 1 from information_schema.constraint_column_usage where table_schema = 'admins'");
+      assertThat(snapshot.check(keys).join().rows()).isNotEmpty();
     }
     ADAPTER.remove(admins);
-    assertThat(server.column("SELECT 1 FROM pg_roles WHERE rolname ~ '_checks$'")).isEmpty();
   }
 
   @Test

@@ -102,7 +102,7 @@ record LedgerRole(SchemaNames layout) {
     }
   }
 
-  MadeRole role() {
+  private MadeRole role() {
     return new MadeRole(name());
   }
 

@@ -8,31 +8,31 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The words of a user's SQL, and of each function and view that it names, directly or through
  * others. The server keeps no record of what a function's body uses. This is asked only about
  * rights that no grant can take from a role.
+ *
+ * @param called those that come before a parenthesis
  */
-record NamedCode(Set<String> words) {
-  private static final Pattern WORD = Pattern.compile("[\\p{L}_][\\p{L}\\p{N}_]*+");
+record NamedCode(Set<String> words, Set<String> called) {
+  private static final Pattern WORD = Pattern.compile("([\\p{L}_][\\p{L}\\p{N}_]*+)(\"?\\s*+\\()?");
 
-  private static final String NAMES =
+  private static final String ALL =
       """
-      SELECT proname FROM pg_proc WHERE oid >= 16384
-      UNION SELECT relname FROM pg_class WHERE oid >= 16384 AND relkind = 'v'""";
+      SELECT oid, pronamespace::regnamespace::text, proname, true FROM pg_proc WHERE oid >= 16384
+      UNION ALL SELECT oid, relnamespace::regnamespace::text, relname, false
+        FROM pg_class WHERE oid >= 16384 AND relkind = 'v'""";
 
-  private static final String BODIES =
-      """
-      WITH named (name) AS (SELECT unnest(?::name[]))
-      SELECT concat_ws(' ', prosrc, pg_get_function_sqlbody(oid))
-        FROM pg_proc JOIN named ON proname = name WHERE oid >= 16384
-      UNION ALL SELECT concat(pg_get_viewdef(oid))
-        FROM pg_class JOIN named ON relname = name WHERE oid >= 16384 AND relkind = 'v'""";
+  /** A function's settings may have a search path. */
+  private static final String BODY =
+      "SELECT concat_ws(' ', prosrc, proconfig, pg_get_function_sqlbody(oid)) FROM pg_proc WHERE oid = ?::oid";
+
+  private record Code(long oid, String schema, String name, boolean isFunction) {}
 
   /** They need only the attribute REPLICATION, and no rollback undoes them. */
   private static final List<String> ON_SLOTS =
@@ -51,17 +51,31 @@ record NamedCode(Set<String> words) {
   private static final List<String> ON_SESSIONS =
       List.of("pg_terminate_backend", "pg_cancel_backend");
 
-  static NamedCode of(Connection connection, String sql) throws SQLException {
-    Set<String> words = new HashSet<>(wordsOf(sql));
-    Set<String> unread = new HashSet<>(Sql.list(connection, row -> row.getString(1), NAMES));
+  static NamedCode of(Connection connection, String searchPath, String sql) throws SQLException {
+    NamedCode named = new NamedCode(new HashSet<>(), new HashSet<>());
+    named.read(searchPath + " ; " + sql);
+    Set<Code> unread =
+        new HashSet<>(
+            Sql.list(
+                connection,
+                row ->
+                    new Code(row.getLong(1), row.getString(2), row.getString(3), row.getBoolean(4)),
+                ALL));
     while (true) {
-      String[] named = unread.stream().filter(new NamedCode(words)::names).toArray(String[]::new);
-      if (named.length == 0) {
-        return new NamedCode(words);
+      List<Code> reached = unread.stream().filter(named::reaches).toList();
+      if (reached.isEmpty()) {
+        return named;
       }
-      Stream.of(named).forEach(unread::remove);
-      Sql.each(connection, row -> words.addAll(wordsOf(row.getString(1))), BODIES, (Object) named);
+      for (Code code : reached) {
+        unread.remove(code);
+        Sql.text(connection, code.isFunction ? BODY : "SELECT pg_get_viewdef(?::oid)", code.oid)
+            .ifPresent(named::read);
+      }
     }
+  }
+
+  boolean calls(String function) {
+    return names(function) && wordsOf(function).stream().anyMatch(called::contains);
   }
 
   /** A name of several words counts if each is there. */
@@ -71,18 +85,32 @@ record NamedCode(Set<String> words) {
 
   /** A function of the server's by which it may make, move or drop a replication slot. */
   Optional<String> callOnSlots() {
-    return ON_SLOTS.stream().filter(words::contains).findFirst();
+    return ON_SLOTS.stream().filter(this::calls).findFirst();
   }
 
   /** One by which it may interrupt or end a session. */
   Optional<String> callOnSessions() {
-    return ON_SESSIONS.stream().filter(words::contains).findFirst();
+    return ON_SESSIONS.stream().filter(this::calls).findFirst();
+  }
+
+  private boolean reaches(Code code) {
+    return names(code.schema) && (code.isFunction ? calls(code.name) : names(code.name));
+  }
+
+  private void read(String text) {
+    Matcher word = WORD.matcher(text.toLowerCase(Locale.ROOT));
+    while (word.find()) {
+      words.add(word.group(1));
+      if (word.group(2) != null) {
+        called.add(word.group(1));
+      }
+    }
   }
 
   private static Set<String> wordsOf(String text) {
     return WORD.matcher(text.toLowerCase(Locale.ROOT))
         .results()
-        .map(MatchResult::group)
+        .map(word -> word.group(1))
         .collect(Collectors.toSet());
   }
 }

@@ -49,36 +49,45 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
   /** The class of errors about values, which planning can meet and preparing need not. */
   private static final String DATA_EXCEPTION = "22";
 
-  private static final String TO_ALLOW =
-      " (a superuser's checks may only read; GRANT EXECUTE on a function TO pg_monitor to allow it)";
+  /** The native functions that may act, and that the server keeps from roles which only watch. */
+  private static final String OF_SUPERUSERS =
+      """
+      SELECT proname FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+      WHERE current_setting('is_superuser')::boolean AND NOT lanpltrusted AND provolatile = 'v'
+      GROUP BY proname HAVING NOT bool_or(has_function_privilege('pg_monitor', p.oid, 'EXECUTE'))""";
 
   /** To move by no row runs nothing of a query, unless it writes. */
   @Override
   public void prepare(Connection connection, CheckQuery query) throws SQLException {
     requireNoLastingCall(connection, query);
-    CheckRole role = new CheckRole(layout);
-    role.ensure(connection);
     Sql.execute(connection, "BEGIN READ ONLY");
     set(connection, query);
-    boolean confined = role.assume(connection);
     try {
       Sql.tries(
           connection, OPEN + "; MOVE 0 IN ledgerwatch", state -> state.startsWith(DATA_EXCEPTION));
       Sql.execute(connection, PREPARE + "; DEALLOCATE ledgerwatch; ROLLBACK");
     } catch (PSQLException e) {
       ServerErrorMessage said = e.getServerErrorMessage();
-      String remedy = confined && PostgresSetup.DENIED.equals(e.getSQLState()) ? TO_ALLOW : "";
-      throw said == null ? e : new SQLException(said.getMessage() + remedy, e.getSQLState(), e);
+      throw said == null ? e : new SQLException(said.getMessage(), e.getSQLState(), e);
     }
   }
 
-  /** The server allows these in a read-only transaction, to any login that can read history. */
-  private static void requireNoLastingCall(Connection connection, CheckQuery query)
-      throws SQLException {
-    NamedCode code = NamedCode.of(connection, query.text());
+  /**
+   * A read-only transaction stops only writes to tables. A weaker role would stop more, but would
+   * see less than the login does, and a check that finds no row passes.
+   */
+  private void requireNoLastingCall(Connection connection, CheckQuery query) throws SQLException {
+    NamedCode code = NamedCode.of(connection, layout.searchPath(), query.text());
     Optional<String> call = code.callOnSlots().or(code::callOnSessions);
     if (call.isPresent()) {
       throw new SQLException("a check may only read, and this one could call " + call.get());
+    }
+    for (String function : Sql.list(connection, row -> row.getString(1), OF_SUPERUSERS)) {
+      if (code.calls(function)) {
+        throw new SQLException(
+            "a check may only read, and this one could call %s; to allow that, GRANT EXECUTE on it TO pg_monitor"
+                .formatted(function));
+      }
     }
   }
 
@@ -86,7 +95,6 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
   public CheckRows run(Connection snapshot, CheckQuery query) throws SQLException {
     Sql.execute(snapshot, "SAVEPOINT unchecked");
     set(snapshot, query);
-    new CheckRole(layout).assume(snapshot);
     Sql.execute(snapshot, OPEN);
     CheckRows rows =
         SqlChecks.firstRows(

@@ -178,7 +178,6 @@ public record PostgresSchema(SchemaNames layout) {
         comment(connection, SqlTable.MARKER, unmarked(connection, SqlTable.MARKER));
       }
     }
-    new CheckRole(layout).role().drop(connection);
     new LedgerRole(layout).drop(connection);
     String used =
         "SELECT 1 FROM pg_depend"

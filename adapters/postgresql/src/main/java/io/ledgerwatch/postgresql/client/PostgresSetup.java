@@ -63,6 +63,7 @@ public record PostgresSetup(SchemaNames layout, Script script) {
     NamedCode code =
         NamedCode.of(
             connection,
+            layout.searchPath(),
             script.commands().stream().map(Command::sql).collect(Collectors.joining(";")));
     new LedgerRole(layout).run(connection, script, code, on -> runAll(on, code));
     inventory.record(connection, before);
