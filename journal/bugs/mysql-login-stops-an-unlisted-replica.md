@@ -4,8 +4,10 @@
 
 **Cause.** `CREATE USER` and `GRANT` went down the binlog, and a replica with a `PRIVILEGE_CHECKS_USER` may not grant.
 
-**Fix.** If `SHOW REPLICAS` names a server that is no member, the login is made and dropped on each member, with `sql_log_bin` off. To refuse all such runs was simpler, but most unlisted replicas are harmless. To do it always cannot work under `super_read_only`.
+**Fix.** If `SHOW REPLICAS` names a server that is no member, the login is made and dropped on each member, with `sql_log_bin` off. To do that always cannot work under `super_read_only`.
 
-**Test.** `MysqlReplicasTest.noLoginIsSentToAReplicaThatThePlanDoesNotList`.
+At first that replica still got the setup's views and triggers, without their definer. A limited applier stopped at those, and a model tester of the fix showed that `mysqldump` failed there. So such a setup is refused before any change.
 
-**Cost.** With an unlisted replica, a member with `super_read_only` refuses the run. That replica gets the setup's triggers and views without their definer, for which a limited applier needs `ALLOW_NONEXISTENT_DEFINER`. A replica that is disconnected cannot be seen.
+**Test.** `MysqlReplicasTest.noLoginIsSentToAReplicaThatThePlanDoesNotList` and `anUnlistedReplicaGetsNoViewWhoseDefinerItLacks`.
+
+**Cost.** With an unlisted replica, an administrator's login runs only a setup of plain tables, and none if a member has `super_read_only`. A replica that is disconnected cannot be seen.

@@ -175,7 +175,7 @@ abstract class BinlogAdapter implements StoreAdapter {
     warnings.addAll(refusing(() -> arrangement(settings).check(nodes)));
     first(settings).pooler().ifPresent(pooler -> requireLeadsHere(settings, pooler));
     setup.ifPresent(own -> KeptPassword.requireUnmentioned(own.script()));
-    Optional<SetupLogin> login = setup.flatMap(any -> setupLogin(settings));
+    Optional<SetupLogin> login = setup.flatMap(own -> setupLogin(settings, own));
     dropLedger(settings, false);
     Contents contents = contents(settings);
     onSchema(settings, (schema, on) -> schema.claim(on, contents));
@@ -189,7 +189,7 @@ abstract class BinlogAdapter implements StoreAdapter {
   }
 
   /** One is needed if the plan's login may change more than the run's database, on any member. */
-  private Optional<SetupLogin> setupLogin(StoreSettings settings) {
+  private Optional<SetupLogin> setupLogin(StoreSettings settings, MariaSetup setup) {
     Optional<String> beyond =
         MariaServer.all(product, settings).stream()
             .flatMap(
@@ -202,6 +202,9 @@ abstract class BinlogAdapter implements StoreAdapter {
     List<MariaServer> members = MariaServer.all(product, settings);
     SetupLogin login =
         new SetupLogin(plain(settings), hasUnlistedReplica(settings) ? members : List.of());
+    if (!login.oneByOne().isEmpty()) {
+      setup.requireNoDefiners();
+    }
     onSchema(settings, (schema, on) -> login.requireMaker(on, beyond.get()));
     for (MariaServer server : members) {
       onMember(

@@ -36,6 +36,9 @@ record MariaSetup(Database database, Script script) {
   /** A statement that holds another, as a procedure or PREPARE does, or that alters a name. */
   private static final String MAKES_INDIRECTLY = "(?!insert|replace).+\\b(create|rename)";
 
+  private static final String HAS_DEFINER =
+      "(?!insert|replace).*\\bcreate\\b((?!\\b(table|index|database|schema)\\b).){0,300}?\\b(view|function|procedure|trigger|event)";
+
   /** A dump has these. They would keep its tables from the other members, which would then halt. */
   private static final String ON_REPLICATION =
       "(/\\*!\\d* )?set [@\\w.\\s]*?(?<![\\w])(sql_log_bin|gtid_purged|gtid_slave_pos)";
@@ -124,6 +127,19 @@ record MariaSetup(Database database, Script script) {
               .collect(Collectors.joining(" ")));
     }
     return Optional.of(command.sql()).filter(any -> command.is("rename|" + MAKES_INDIRECTLY));
+  }
+
+  /** Refuses a view, routine, trigger or event. A replica that lacks its definer can stop at it. */
+  void requireNoDefiners() {
+    for (Command command : script.commands()) {
+      if (command.is(HAS_DEFINER)) {
+        throw script.refusal(
+            command.offset(),
+            ("this needs a login of its own, which could stop a replica that the plan does not list."
+                    + " List every replica, or use a login whose only right to change anything is GRANT ALL ON %s.*")
+                .formatted(database.quoted()));
+      }
+    }
   }
 
   private String staysInside() {

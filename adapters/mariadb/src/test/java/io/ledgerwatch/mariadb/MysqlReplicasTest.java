@@ -9,13 +9,11 @@ import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
-import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
@@ -209,9 +207,6 @@ class MysqlReplicasTest extends LedgersOnServers {
   }
 
   @Test
-  @KnownIssue(
-      value = "an applier with limited rights may refuse an object whose definer it lacks",
-      failsWith = "views with no definer]\\s+Expecting empty but was: \\[\"report")
   void anUnlistedReplicaGetsNoViewWhoseDefinerItLacks(@TempDir Path dir) throws IOException {
     Path setup =
         Files.writeString(
@@ -220,17 +215,11 @@ class MysqlReplicasTest extends LedgersOnServers {
     StoreSettings all = asAdmin("viewed", dir).withOptions(Map.of("setup", setup.toString()));
     StoreSettings alone =
         new StoreSettings(all.endpoints().subList(0, 1), "viewed", false, all.options());
-    String orphans =
-        "SELECT table_name FROM information_schema.views WHERE table_schema = 'viewed'"
-            + " AND definer NOT IN (SELECT concat(user, '@', host) FROM mysql.user)";
+    long before = newest(0);
 
-    adapter.claim(alone, NEEDS);
-    newest(2);
-    List<String> views =
-        cluster.admin(2).once(LIMIT, on -> Sql.list(on, row -> row.getString(1), orphans));
-    adapter.remove(alone);
-
-    assertThat(views).as("views with no definer").isEmpty();
+    assertThatThrownBy(() -> adapter.claim(alone, NEEDS))
+        .hasMessageContaining("List every replica");
+    assertThat(newest(0)).isEqualTo(before);
   }
 
   @Test
