@@ -135,7 +135,7 @@ record MariaSetup(Database database, Script script) {
       if (command.is(HAS_DEFINER)) {
         throw script.refusal(
             command.offset(),
-            ("this needs a login of its own, which could stop a replica that the plan does not list."
+            ("this needs a login of its own, which could stop a replica that is not in store.endpoints."
                     + " List every replica, or use a login whose only right to change anything is GRANT ALL ON %s.*")
                 .formatted(database.quoted()));
       }

@@ -56,7 +56,7 @@ record SetupLogin(Database database, List<MariaServer> oneByOne) {
         || !new Grants(database).maySkipTheBinlog(connection)) {
       throw new IllegalArgumentException(
           ("store.options.setup: the run would make a login for the setup. That could stop a replica"
-                  + " which the plan does not list, so it would be kept out of the binlog, which %s does"
+                  + " that is not in store.endpoints, so it would be kept out of the binlog, which %s does"
                   + " not allow. List every replica, or use a login whose only right to change anything"
                   + " is GRANT ALL ON %s.*")
               .formatted(member.endpoint(), database.quoted()));
