@@ -162,6 +162,38 @@ abstract class ReplicatedServers {
     assertThat(history(0, prepared)).containsExactly(sql(0) + " 100 101");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPurgedPrepareIsNoDoubtIfItIsOlderThanTheRunsTables(boolean older) throws SQLException {
+    sql(0, "CREATE TABLE IF NOT EXISTS mysql.orders (id serial PRIMARY KEY) ENGINE = InnoDB");
+    long prepared;
+    try (Connection session = cluster.admin(0).connections(LIMIT).take()) {
+      for (String step :
+          List.of(
+              "XA START 'z'",
+              "INSERT INTO mysql.orders VALUES ()",
+              "XA END 'z'",
+              "XA PREPARE 'z'")) {
+        Sql.execute(session, step);
+      }
+      newest(1);
+      sql(1, older ? "DO 0" : "DO sleep(1.1)");
+      purge(1);
+      if (older) {
+        release();
+        claim();
+      }
+      prepared = newest(1);
+      Sql.execute(session, "XA COMMIT 'z'");
+    }
+
+    if (older) {
+      assertThat(history(1, prepared)).isEmpty();
+    } else {
+      assertThatThrownBy(() -> history(1, prepared)).hasMessageContaining("a file that is gone");
+    }
+  }
+
   @Test
   void aMinimalImageOfOtherColumnsChangesNoBalance() {
     long before = newest(0);

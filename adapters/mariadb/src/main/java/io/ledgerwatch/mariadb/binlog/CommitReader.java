@@ -14,6 +14,7 @@ import com.github.shyiko.mysql.binlog.event.XAPrepareEventData;
 import com.github.shyiko.mysql.binlog.event.XidEventData;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.mariadb.server.ServerTokens;
 import io.ledgerwatch.sql.Connections;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -91,7 +92,10 @@ public final class CommitReader {
   public static CommitReader of(
       MariaServer server, Connections connections, Database database, CommitOrder order) {
     Function<Place, CommitEvents> gatherers = CommitEvents.forOneFeed(database, connections);
-    return new CommitReader(gatherers, order, new PrepareSearch(server, gatherers));
+    return new CommitReader(
+        gatherers,
+        order,
+        new PrepareSearch(server, gatherers, () -> ServerTokens.loadedAt(connections, database)));
   }
 
   public CommitReader(

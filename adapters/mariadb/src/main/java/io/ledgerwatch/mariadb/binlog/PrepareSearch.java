@@ -7,12 +7,18 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * Finds the rows of an XA transaction that a feed sees committed, but did not see prepared. It
  * reads the file up to that commit, and then the earlier files, newest first.
+ *
+ * @param tablesMadeAt gives the second in which the member made the run's tables
  */
-record PrepareSearch(MariaServer server, Function<CommitReader.Place, CommitEvents> gatherers)
+record PrepareSearch(
+    MariaServer server,
+    Function<CommitReader.Place, CommitEvents> gatherers,
+    LongSupplier tablesMadeAt)
     implements CommitReader.Prepares {
   private static final long FILE_START = 4;
 
@@ -26,7 +32,25 @@ record PrepareSearch(MariaServer server, Function<CommitReader.Place, CommitEven
         found.put(xid, prepared);
       }
     }
+    if (!found.containsKey(xid) && reachesBackToTheTables(files.get(0))) {
+      found.put(xid, gatherers.apply(new CommitReader.Place(file, offset)));
+    }
     return found;
+  }
+
+  /**
+   * If so, a prepare that no file has is older than the run's tables. Or it came with a clone, and
+   * the donor's history has its rows.
+   */
+  private boolean reachesBackToTheTables(String oldest) {
+    if (BinlogEvent.fileNumber(oldest) == 1) {
+      return true;
+    }
+    CommitReader none =
+        new CommitReader(gatherers, new Stretch(oldest, 0), CommitReader.Prepares.NONE);
+    try (BinlogFeed feed = new BinlogFeed(server, oldest, FILE_START, none)) {
+      return feed.awaitStart() <= tablesMadeAt.getAsLong();
+    }
   }
 
   /** The transactions that a file prepares before an offset, and has not ended by then. */

@@ -291,7 +291,7 @@ public final class GtidLog implements Binlog {
   private GtidNotes newNotes() {
     return new GtidNotes(
         file -> connections.call(on -> beginning(on).startOf(on, file)),
-        () -> ServerTokens.loadedAt(connections.call(this::tokens).life()),
+        () -> ServerTokens.loadedAt(connections, database),
         reigns);
   }
 

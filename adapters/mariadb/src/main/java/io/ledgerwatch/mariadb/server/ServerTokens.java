@@ -35,8 +35,9 @@ public final class ServerTokens {
     return life.substring(0, life.lastIndexOf(LOADED));
   }
 
-  /** The second in which that life's table of markers was made, or 0. */
-  public static long loadedAt(String life) {
+  /** The second in which a server's table of markers was made, or 0. */
+  public static long loadedAt(Connections all, Database database) {
+    String life = all.call(on -> of(on, all, database, List.of())).life();
     return Long.parseLong(life.substring(life.lastIndexOf(LOADED) + LOADED.length()));
   }
 
