@@ -20,14 +20,24 @@ import java.util.stream.IntStream;
 public record Column(String name, String type, boolean unsigned, boolean endsPeriod) {
   private static final Map<Integer, String> TYPES =
       Map.of(
-          ColumnType.TINY.getCode(), "tinyint",
-          ColumnType.SHORT.getCode(), "smallint",
-          ColumnType.INT24.getCode(), "mediumint",
-          ColumnType.LONG.getCode(), "int",
-          ColumnType.LONGLONG.getCode(), "bigint",
-          ColumnType.NEWDECIMAL.getCode(), "decimal",
-          ColumnType.DOUBLE.getCode(), "double",
-          ColumnType.TIMESTAMP_V2.getCode(), "timestamp");
+          ColumnType.TINY.getCode(),
+          "tinyint",
+          ColumnType.SHORT.getCode(),
+          "smallint",
+          ColumnType.INT24.getCode(),
+          "mediumint",
+          ColumnType.LONG.getCode(),
+          "int",
+          ColumnType.LONGLONG.getCode(),
+          "bigint",
+          ColumnType.NEWDECIMAL.getCode(),
+          "decimal",
+          ColumnType.DOUBLE.getCode(),
+          "double",
+          ColumnType.TIMESTAMP.getCode(),
+          "timestamp",
+          ColumnType.TIMESTAMP_V2.getCode(),
+          "timestamp");
 
   private static final String OF_TABLE = " WHERE table_schema = ? AND table_name = ?";
 

@@ -1,9 +1,8 @@
 package io.ledgerwatch.mariadb.binlog;
 
-import java.text.Collator;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -15,15 +14,8 @@ public final class Steps<T> {
   private static final String SAVEPOINT = "SAVEPOINT ";
   private static final String ROLLBACK_TO = "ROLLBACK TO ";
 
-  /** The names of savepoints ignore case and accents. */
-  private static final Collator NAMES = Collator.getInstance(Locale.ROOT);
-
-  static {
-    NAMES.setStrength(Collator.PRIMARY);
-  }
-
   private final List<T> kept = new ArrayList<>();
-  private final Map<String, Integer> savepoints = new TreeMap<>(NAMES);
+  private final Map<String, Integer> savepoints = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   public void add(T step) {
     kept.add(step);
@@ -48,7 +40,9 @@ public final class Steps<T> {
     return kept;
   }
 
+  /** A server ignores a name's accents, as it does its case. */
   private static String name(String sql, String command) {
-    return LoggedStatement.unquoted(sql.substring(command.length()));
+    String name = LoggedStatement.unquoted(sql.substring(command.length()));
+    return Normalizer.normalize(name, Normalizer.Form.NFD).replaceAll("\\p{M}", "");
   }
 }

@@ -42,4 +42,23 @@ class RowShapeTest {
     assertThat(row.getKey()).isEqualTo(SqlTable.ACCOUNT.key(65534));
     assertThat(new String(row.getValue(), UTF_8)).isEqualTo("4294967295");
   }
+
+  @Test
+  void timestampsOfTheOldFormatFitTheCatalog() {
+    byte integer = (byte) ColumnType.LONG.getCode();
+    byte time = (byte) ColumnType.TIMESTAMP.getCode();
+    TableMapEventData map = new TableMapEventData();
+    map.setColumnTypes(new byte[] {integer, integer, time, time});
+    map.setColumnNullability(new BitSet());
+    LedgerNames names = new LedgerNames("wallet", "no", "funds", Optional.of(Path.of("bank.sql")));
+    List<Column> columns =
+        List.of(
+            new Column("no", "int", false, false),
+            new Column("funds", "int", false, false),
+            new Column("made", "timestamp", false, false),
+            new Column("changed", "timestamp", false, false));
+
+    assertThat(RowShape.of(names, SqlTable.ACCOUNT, map, () -> columns).map(RowShape::values))
+        .contains(List.of(1));
+  }
 }
