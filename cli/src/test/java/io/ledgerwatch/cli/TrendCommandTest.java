@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.cli.hunt.Charter;
 import io.ledgerwatch.cli.hunt.Seeds;
 import io.ledgerwatch.report.ReportJson;
+import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -38,6 +39,16 @@ class TrendCommandTest {
   void campaignsOfTheSameSeedsGetNoAllowanceForTheirDraws() throws IOException {
     assertThat(trend(night(3500), night(4000))).isZero();
     assertThat(trend(night(3500), night(10_700))).isEqualTo(4);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "campaigns of the same seeds get no allowance for the spread of their elections",
+      failsWith = "within the earlier nights' spread]\\s+expected: 0\\s+but was: 4")
+  void anOutageThatEarlierNightsHaveExceededIsNoRegression() throws IOException {
+    assertThat(trend(night(4500), night(6100), night(4400), night(4600), night(6000)))
+        .as("within the earlier nights' spread")
+        .isZero();
   }
 
   @Test

@@ -52,6 +52,9 @@ final class FakeEtcd implements AutoCloseable {
   volatile boolean noSpace;
   volatile boolean frozen;
 
+  /** Whether another member answers the reads of a range of rows, as behind a balancer. */
+  volatile boolean balances;
+
   /** A request that carries another token is refused. */
   volatile String token = "";
 
@@ -110,6 +113,12 @@ final class FakeEtcd implements AutoCloseable {
         return;
       }
       RangeResponse.Builder reply = RangeResponse.newBuilder();
+      if (balances) {
+        reply
+            .getHeaderBuilder()
+            .setRevision(1)
+            .setMemberId(request.getRangeEnd().isEmpty() ? 1 : 2);
+      }
       if (request.getKey().toStringUtf8().equals("bank/pin/")) {
         reply.addKvs(KeyValue.newBuilder().setValue(ByteString.copyFromUtf8("500000 99999999999")));
       }

@@ -1,10 +1,12 @@
 package io.ledgerwatch.mongodb;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Ownership;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -93,6 +95,16 @@ class ChunksTest {
     assertThat(owners(19)).containsExactly(0);
     assertThatThrownBy(() -> chunks.likely(START + 20))
         .hasMessage("the shard c was added during the run");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "only the shards that a run began with are read",
+      failsWith = "but caught.*the shard c was added during the run")
+  void aRowOnAShardThatWasAddedHasAnOwner() {
+    store(20, Map.of(10, "a", 20, "c"));
+
+    assertThatCode(() -> owners(20)).doesNotThrowAnyException();
   }
 
   private List<Integer> owners(long... versions) {

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.ledgerwatch.api.Drops;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.testing.KnownIssue;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -79,6 +80,23 @@ class MissedUpdatesTest {
 
   @Test
   @Order(2)
+  @KnownIssue(
+      value = "before release 18, any local update beside an index bars a pass",
+      failsWith = "with every update applied].*before release 18")
+  void thatDoubtIsSettledWhereNoUpdateWasMissed() throws SQLException {
+    assumeTrue(subscriber.getMetaData().getDatabaseMajorVersion() < 18);
+    Sql.execute(subscriber, "CREATE INDEX ON ledgerwatch.account (seen)");
+    long before = drops.count().join();
+    transfer();
+    updateLocally();
+
+    assertThat(drops.count().join() > before ? drops.doubt().join().orElseThrow() : "")
+        .as("with every update applied")
+        .isEmpty();
+  }
+
+  @Test
+  @Order(3)
   void anUpdateThatATriggerLeavesOutRaisesTheCountAsADoubt() throws SQLException {
     Sql.execute(
         subscriber,

@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Commit;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,15 @@ class SettledLossSimulationTest {
                         report);
                   }
                 }));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a transfer that is settled as committed is not placed while the store still has it",
+      failsWith = "lost from \\d+\\s.*lost-history-\\S+ commit null")
+  void theFirstIsNamedThoughTheAuditHadNotReadIt() {
+    Schedules.requireAllHold(
+        1, Schedules.withNoMode(seed -> new Restore(seed, Duration.ofSeconds(6), null)));
   }
 
   private static class Restore extends RunSchedule {

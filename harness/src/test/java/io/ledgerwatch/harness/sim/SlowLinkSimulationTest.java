@@ -6,6 +6,8 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Plant;
+import io.ledgerwatch.testing.KnownIssue;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +58,47 @@ class SlowLinkSimulationTest {
     assertThat(Schedules.requireAllHold(SCHEDULES, SlowLinkSimulationTest::loss))
         .containsKeys("loss named", "loss counted exactly");
     Schedules.requireStillHold(SlowLinkSimulationTest::loss, 9600005, 9600061);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "with every link slow, the count of a loss stays a lower bound",
+      failsWith = "not counted in time.*lost-history-\\S+ commit null.*exact=false")
+  void alsoIfEveryLinkIsVerySlow() {
+    Schedules.requireAllHold(1, Schedules.withNoMode(AllSlow::new));
+  }
+
+  private static final class AllSlow extends LossSchedule {
+    private long backup;
+
+    AllSlow(long seed) {
+      super(seed, drawn -> Specs.with(SlowLinks.nodes(drawn), false, Duration.ofSeconds(10)));
+      troubled = false;
+      reading = false;
+      keepSegments(Integer.MAX_VALUE);
+    }
+
+    @Override
+    void plan() {
+      new SimLauncher(this);
+      underLoad(1000, 1100, () -> backup = cluster.version());
+      underLoad(3000, 3100, this::strike);
+    }
+
+    private void strike() {
+      goBack("back", backup);
+      Specs.nodes(spec).forEach(node -> world.slow(node, 1000 * World.MILLISECOND));
+      long longestClose = spec.maxPause().multipliedBy(10).toNanos();
+      world.after(longestClose, () -> requireCounted(states().get(0)));
+    }
+
+    private void requireCounted(RunState state) {
+      require(
+          state.findings().stream().anyMatch(one -> one.lost() != null && one.lost().exact()),
+          Broken.Invariant.RIGHT_FINDING,
+          "not counted in time",
+          state);
+    }
   }
 
   static Schedule loss(long seed) {

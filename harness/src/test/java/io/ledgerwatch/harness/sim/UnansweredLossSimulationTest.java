@@ -1,0 +1,107 @@
+package io.ledgerwatch.harness.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.sim.store.Commit;
+import io.ledgerwatch.testing.KnownIssue;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+
+/** The first transfers after a backup are still waiting for their reply when it is restored. */
+class UnansweredLossSimulationTest {
+  @Test
+  @KnownIssue(
+      value = "a lost commit that is fenced after the loss counts as one that never was",
+      failsWith = "the commit that is proven first]\\s+expected: \\d+L\\s+but was: \\d+L")
+  void noLaterCommitIsProvenFirst() {
+    play(
+        (entry, lost) -> {
+          if (entry.firstProven()) {
+            assertThat(entry.firstBadCommit())
+                .as("the commit that is proven first")
+                .isEqualTo(lost.get(0).version());
+          }
+        });
+  }
+
+  @Test
+  @KnownIssue(
+      value = "the count leaves out such commits, and is still called exact",
+      failsWith = "the exact count]\\s+expected: \\d+L\\s+but was: [1-9]")
+  void aCountThatLacksThemIsNotCalledExact() {
+    play(
+        (entry, lost) -> {
+          assertThat(entry.lost().transfers()).isLessThanOrEqualTo(lost.size());
+          if (entry.lost().exact()) {
+            assertThat(entry.lost().transfers()).as("the exact count").isEqualTo(lost.size());
+          }
+        });
+  }
+
+  private static void play(BiConsumer<Finding, List<Commit>> check) {
+    Schedules.requireAllHold(1, Schedules.withNoMode(seed -> new Restore(seed, check)));
+  }
+
+  private static final class Restore extends RunSchedule {
+    private final BiConsumer<Finding, List<Commit>> check;
+    private boolean repliesHang;
+    private List<Commit> lost = List.of();
+
+    Restore(long seed, BiConsumer<Finding, List<Commit>> check) {
+      super(seed, false, SlowLinks::nodes);
+      this.check = check;
+      troubled = false;
+      reading = false;
+      truth.distrustStore();
+    }
+
+    @Override
+    void plan() {
+      underLoad(2000, 3000, () -> repliesHang = true);
+    }
+
+    @Override
+    Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public CompletableFuture<Commits> commit(Transactions batch) {
+          return super.commit(batch)
+              .thenCompose(
+                  reply -> {
+                    if (!repliesHang
+                        || !Text.isAccount(batch.keys().get(0))
+                        || reply.status(0) != Commits.Status.COMMITTED) {
+                      return CompletableFuture.completedFuture(reply);
+                    }
+                    repliesHang = false;
+                    world.after(800 * World.MILLISECOND, () -> restore(reply.version(0) - 1));
+                    return Futures.after(node, Duration.ofSeconds(2))
+                        .thenApply(timedOut -> new Commits(batch.size()));
+                  });
+        }
+      };
+    }
+
+    private void restore(long backup) {
+      lost = cluster.transfersAfter(backup);
+      cluster.goBackTo(backup, null);
+    }
+
+    @Override
+    void judge(RunState report) {
+      assertThat(report.findings()).extracting(Finding::kind).containsExactly("lost-history");
+      check.accept(report.findings().get(0), lost);
+    }
+  }
+}
