@@ -9,6 +9,7 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -88,6 +89,21 @@ class ShardedStoreTest {
           .containsExactly(owner);
     }
     assertThat(store.owner(3, MOVED_AT).join()).isEqualTo("b");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a move is noticed only by a row on its new shard, so the old shard's copy is read",
+      failsWith = "the row that its owner lacks]\\s+expected: null\\s+but was: \\[0]")
+  void alsoIfTheNewOwnerHasNoneOfTheRowsThatAreRead() {
+    Shard withoutTheRow = new Shard(1, 2, List.of());
+    List<NamedRow> rows =
+        new ShardedMember(List.of(first, withoutTheRow), moved)
+            .get(MOVED_AT, List.of(Keys.name(3)));
+
+    assertThat(rows.stream().map(NamedRow::value).findAny().orElse(null))
+        .as("the row that its owner lacks")
+        .isNull();
   }
 
   @Test
