@@ -179,11 +179,6 @@ final class ReadLink implements Readers.Listener {
   }
 
   @Override
-  public void excused(List<BalanceChange> provisional) {
-    changes.remove(provisional);
-  }
-
-  @Override
   public void listed(List<FirstLists.Listing> stretches) {
     loop.execute(() -> keeper.learn(Facts.of(new FirstLists(verifiedWindow, stretches))));
   }

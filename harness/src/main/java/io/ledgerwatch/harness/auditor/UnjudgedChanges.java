@@ -54,11 +54,6 @@ public final class UnjudgedChanges {
     }
   }
 
-  synchronized void remove(List<BalanceChange> excused) {
-    excused.forEach(one -> kept.remove(one.serial()));
-    rewrite();
-  }
-
   synchronized void sendAgain() {
     kept.values().forEach(this::sendIfDue);
   }

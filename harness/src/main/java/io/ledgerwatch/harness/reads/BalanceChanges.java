@@ -108,11 +108,10 @@ final class BalanceChanges {
     passOn(counted);
   }
 
-  /** The copy may have been restarted. After a mere silence, the changes stay provisional. */
-  void broken(Lives.Since since) {
-    if (since != Lives.Since.SILENCE && !waiting.isEmpty()) {
-      listener.excused(List.copyOf(waiting));
-    }
+  /**
+   * The copy may have been restarted. Or the reader was cut off, so the changes stay provisional.
+   */
+  void broken() {
     waiting.clear();
     lived = Heartbeat.NONE;
   }

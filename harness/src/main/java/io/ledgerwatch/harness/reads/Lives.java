@@ -30,8 +30,7 @@ final class Lives<T> {
   enum Since {
     /** The copy may have been restarted, restored or replaced in between. */
     BREAK,
-    /** The same, where only a late answer suggests it. The reader may have stood still instead. */
-    SILENCE,
+
     /** It has lived on, and may legally have gone back. */
     SAME_LIFE,
     /** It answered all along, and its adapter cannot tell more. */
@@ -39,18 +38,16 @@ final class Lives<T> {
     /** It has lived on, and never goes back while it does. */
     FORWARD;
 
-    boolean mayHaveRestarted() {
-      return this == BREAK || this == SILENCE;
-    }
-
     /** Whether the copy must still show the acknowledged commits that it showed before. */
     boolean keepsCommits() {
       return this == NO_SILENCE || this == FORWARD;
     }
   }
 
-  /** {@code byItself} is what the calls alone show: an error, a silence, or neither. */
-  private record Answer<T>(T value, Since byItself) {}
+  /**
+   * {@code unbroken} says whether it came soon after the question before its own, with no error.
+   */
+  private record Answer<T>(T value, boolean unbroken) {}
 
   private final CopyCalls copy;
   private final Loop loop;
@@ -106,10 +103,7 @@ final class Lives<T> {
         read.get(),
         (value, failure) -> {
           if (failure == null) {
-            boolean soon = loop.nanoTime() - askedAt < UNBROKEN_NANOS;
-            waiting.add(
-                new Answer<>(
-                    value, failed ? Since.BREAK : soon ? Since.NO_SILENCE : Since.SILENCE));
+            waiting.add(new Answer<>(value, !failed && loop.nanoTime() - askedAt < UNBROKEN_NANOS));
           }
           failed = failure != null;
           askedAt = sentAt;
@@ -151,7 +145,7 @@ final class Lives<T> {
     for (Answer<T> answer : waiting) {
       Since since = state.mayGoBack() ? Since.SAME_LIFE : Since.FORWARD;
       if (state.life().isEmpty()) {
-        since = state.mayGoBack() && !answer.byItself.mayHaveRestarted() ? since : answer.byItself;
+        since = !answer.unbroken ? Since.BREAK : state.mayGoBack() ? since : Since.NO_SILENCE;
       }
       judge.accept(answer.value, lived && joined ? since : Since.BREAK);
       joined = lived;

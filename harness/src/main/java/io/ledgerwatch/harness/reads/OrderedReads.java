@@ -198,7 +198,7 @@ final class OrderedReads {
     // It may have been restarted, and be replaying its history.
     if (!since.keepsCommits()) {
       breaks++;
-      legs.broken(since);
+      legs.broken();
     }
     read.waiting.forEach(Runnable::run);
     legs.read(

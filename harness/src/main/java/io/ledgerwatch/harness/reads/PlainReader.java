@@ -133,12 +133,12 @@ final class PlainReader implements Reader {
 
   private void judge(Read read, Lives.Since since) {
     Rows rows = read.rows;
-    opened &= !since.mayHaveRestarted();
+    opened &= since != Lives.Since.BREAK;
     Heartbeat shown = Heartbeat.read(rows.values(), few.length - 1);
     if (opened && since.keepsCommits()) {
       changes.unbroken(read.changes, shown);
     } else {
-      changes.broken(since);
+      changes.broken();
     }
     goneBack(rows)
         .filter(question -> since == Lives.Since.FORWARD)

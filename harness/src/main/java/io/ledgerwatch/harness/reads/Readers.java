@@ -46,11 +46,6 @@ public final class Readers {
     /** Only the audit has the history by which these can be judged. */
     default void changed(List<BalanceChange> changes) {}
 
-    /**
-     * The copy fell silent after these provisional changes, and may have legally taken them back.
-     */
-    default void excused(List<BalanceChange> changes) {}
-
     /** The audit must find these stretches of history as they were listed. */
     default void listed(List<FirstLists.Listing> stretches) {}
 

@@ -87,11 +87,12 @@ final class StaleLegs {
     }
   }
 
-  /** The copy may have taken back the commit that undid a leg. A mere silence excuses none. */
-  void broken(Lives.Since since) {
-    if (since != Lives.Since.SILENCE) {
-      followed.forEach(this::clear);
-    }
+  /**
+   * The copy may have taken back the commit that undid a leg. Only its tokens can show that: a call
+   * also fails if the reader is cut off.
+   */
+  void broken() {
+    followed.stream().filter(one -> one.hasTokens).forEach(this::clear);
     followed.clear();
   }
 

@@ -57,12 +57,11 @@ class ChangeFileTest {
   }
 
   @Test
-  void aProvisionalChangeOutlivesItsReaderUnlessThatExcusedIt() {
+  void aProvisionalChangeOutlivesItsReader() {
     BalanceChange left = ToldChanges.in(1, CopyState.UNKNOWN);
-    BalanceChange excused = ToldChanges.in(2, CopyState.UNKNOWN);
+
     UnjudgedChanges first = process();
-    first.add(List.of(left, excused));
-    first.remove(List.of(excused));
+    first.add(List.of(left));
 
     assertThat(first.take(1, JudgedChanges.NONE)).isEmpty();
     assertThat(process().take(10, JudgedChanges.NONE)).containsExactly(left);
