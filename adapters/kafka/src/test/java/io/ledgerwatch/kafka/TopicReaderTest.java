@@ -12,6 +12,7 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.kafka.FakeConnector.Sent;
 import io.ledgerwatch.sql.SqlTable;
+import io.ledgerwatch.testing.KnownIssue;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -351,6 +352,19 @@ class TopicReaderTest {
     send(TRANSFER, COMMITS);
     reader = open("");
     assertThatThrownBy(this::read).hasMessageContainingAll("account-0", "cut back");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a record that is lost at the very end looks late",
+      failsWith = "lacks rows, which may yet come in")
+  void aLegOfTheLastTransferIsGivenAsLostThoughOnlyHeartbeatsFollow() {
+    int last = 44;
+    List<Sent> all = new ArrayList<>(records(0, last + 2));
+    all.remove(connector.records(last).get(1));
+    topics.send(all);
+
+    assertThat(read()).as(reader.awaited()).endsWith(writes(last + 1, last + 2).get(0));
   }
 
   @Test

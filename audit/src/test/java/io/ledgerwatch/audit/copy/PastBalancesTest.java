@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -110,5 +111,19 @@ class PastBalancesTest {
     past.had(0, 500);
     past.had(0, 1500);
     return past;
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a large bank's balances are not handed on",
+      failsWith = "a real balance that a pipeline may repeat")
+  void theNextAuditorOfALargeBankKnowsItsRecentBalances() {
+    Bank large = new Bank(1, 40_000, 40_000_000, 0, 1000);
+    PastBalances first = new PastBalances(large);
+    first.had(0, 500);
+    PastBalances next = new PastBalances(large);
+    next.mayHaveBeen(first.bounds());
+
+    assertThat(next.surelyHad(0, 500)).as("a real balance that a pipeline may repeat").isTrue();
   }
 }

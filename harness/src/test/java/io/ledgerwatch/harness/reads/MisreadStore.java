@@ -35,6 +35,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A store of two copies and four partitions in memory, whose answers a test can spoil. */
 public final class MisreadStore {
@@ -66,6 +68,7 @@ public final class MisreadStore {
   public long collectedBelow;
   int changesToLeaveOut;
   boolean sharded = true;
+  int accountShards = 2;
 
   /** What every answer takes, beyond its way. */
   Duration slowness = Duration.ZERO;
@@ -121,12 +124,16 @@ public final class MisreadStore {
     if (!sharded) {
       return List.of(KeyRange.ALL);
     }
-    long half = bank.accounts() / 2;
-    return List.of(
-        new KeyRange(0, half),
-        new KeyRange(half, Keys.of(Keys.RECEIPTS, 0)),
-        KeyRange.table(Keys.RECEIPTS),
-        KeyRange.table(Keys.MARKERS));
+    long size = bank.accounts() / accountShards;
+    Stream<KeyRange> accounts =
+        IntStream.rangeClosed(1, accountShards)
+            .mapToObj(
+                n ->
+                    new KeyRange(
+                        (n - 1) * size, n < accountShards ? n * size : Keys.of(Keys.RECEIPTS, 0)));
+    return Stream.concat(
+            accounts, Stream.of(KeyRange.table(Keys.RECEIPTS), KeyRange.table(Keys.MARKERS)))
+        .toList();
   }
 
   public Store connect(SimNode node) {

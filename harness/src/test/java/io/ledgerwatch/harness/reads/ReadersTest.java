@@ -27,6 +27,7 @@ import io.ledgerwatch.harness.reads.MisreadStore.Misread;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -56,6 +57,7 @@ class ReadersTest {
   private final Intents intents = new Intents(BANK);
   private final List<WrongReads> found = new ArrayList<>();
   private final List<TransferId> takenBack = new ArrayList<>();
+  private final List<FirstLists.Listing> listed = new ArrayList<>();
   private final Map<String, Readers> readers = new HashMap<>();
   private final Map<String, Suspicions> books = new HashMap<>();
   private final Map<String, Suspicions> toldByOthers = new HashMap<>();
@@ -64,6 +66,7 @@ class ReadersTest {
   private MisreadStore store;
   private long sequence;
   private boolean sharded = true;
+  private int accountShards = 2;
   private boolean underLoad = true;
   private String feedOwner = "";
 
@@ -79,6 +82,7 @@ class ReadersTest {
     store = new MisreadStore(world, BANK);
     store.kind = kind;
     store.sharded = sharded;
+    store.accountShards = accountShards;
     store.timestamps = timestamps;
     world.start("load").every(Duration.ofMillis(20), () -> transfer(10));
     facts = Reading.NONE;
@@ -110,6 +114,11 @@ class ReadersTest {
               @Override
               public void takenBack(TransferId transfer) {
                 takenBack.add(transfer);
+              }
+
+              @Override
+              public void listed(List<FirstLists.Listing> stretches) {
+                listed.addAll(stretches);
               }
 
               @Override
@@ -151,7 +160,11 @@ class ReadersTest {
 
   /** A store with no old reads whose load has stopped, so that only its heartbeat changes. */
   private void startIdle(CopyState state) {
-    start(1, new CopyKind(CopyKind.History.OWN, false, true, false), false);
+    startIdle(state, new CopyKind(CopyKind.History.OWN, false, true, false));
+  }
+
+  private void startIdle(CopyState state, CopyKind kind) {
+    start(1, kind, false);
     store.state = state;
     world.node("load").kill();
     world
@@ -630,5 +643,21 @@ class ReadersTest {
       goBack(() -> {});
       assertThat(found).isEmpty();
     }
+  }
+
+  @Test
+  void theAuditIsToldWhatHistoryFirstListed() {
+    startIdle(new CopyState("first", "", "", 0), CopyKind.MEMBER);
+    assertThat(listed).as("the first lists").isNotEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "first lists are not compared if several nodes share a copy",
+      failsWith = "the first lists")
+  void soItIsWhereSeveralNodesShareACopy() {
+    accountShards = 6;
+    spec = Specs.of(BANK, 1, 500, 1, 1, 5);
+    theAuditIsToldWhatHistoryFirstListed();
   }
 }
