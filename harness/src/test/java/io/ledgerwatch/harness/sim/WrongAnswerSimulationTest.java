@@ -20,7 +20,9 @@ class WrongAnswerSimulationTest {
   @ParameterizedTest
   @MethodSource("lies")
   void toAnyReaderOfAnyCopy(Lie lie, Past past) {
+    // Two reads at one position prove nothing if a failover in between would go unreported.
+    boolean provable = lie != Lie.NO_LEG_TO_A_WORKER || past != Past.OLD_READS_WITHOUT_RESTARTS;
     assertThat(Schedules.requireAllHold(6, seed -> new WrongAnswerSchedule(seed, lie, past)))
-        .containsKey("verdict FAIL");
+        .containsKey(provable ? "verdict FAIL" : "verdict INCONCLUSIVE");
   }
 }
