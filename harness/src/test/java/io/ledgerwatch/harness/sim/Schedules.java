@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
 /**
@@ -63,25 +62,6 @@ final class Schedules {
   /** Plays seeds that once failed, whichever others are asked for. */
   static void requireStillHold(LongFunction<Schedule> schedules, long... seeds) {
     requireAllHold(seeds, schedules);
-  }
-
-  /**
-   * Plays seeds in turn up to the first that fails in this way. An open bug is shown so, as every
-   * change of timing draws anew which seeds meet it. A seed that is only slow to settle in another
-   * way is passed over; any worse failure is thrown.
-   */
-  static void requireNoneShows(String failure, LongFunction<Schedule> schedules, LongStream seeds) {
-    Pattern pattern = Pattern.compile(failure, Pattern.DOTALL);
-    seeds
-        .mapToObj(seed -> play(seed, schedules, new HashMap<>()))
-        .flatMap(Optional::stream)
-        .filter(
-            one -> pattern.matcher(one.report()).find() || !one.breaks(Broken.Invariant.SETTLES))
-        .findFirst()
-        .ifPresent(
-            one -> {
-              throw new AssertionError(one.report(), one.cause());
-            });
   }
 
   /** For each seed, the first of its own thousand schedules that draws all of some modes. */

@@ -4,6 +4,8 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongBiFunction;
+import java.util.function.ToLongFunction;
 
 /**
  * Reading is quick at first, and slows unevenly for two minutes, as beside another user's long
@@ -36,6 +38,14 @@ final class SlowingSchedule extends PacedSchedule {
   private final Slowing slowing;
   private long slowFrom = Long.MAX_VALUE;
   private long lastScanMillis;
+  private ToLongFunction<String> scanMillis = copy -> about(15_000);
+
+  /** Scans beyond the promise, whose times go by the copy and the share of the slow time passed. */
+  static SlowingSchedule withScansOf(ToLongBiFunction<String, Double> millis) {
+    SlowingSchedule run = new SlowingSchedule(Slowing.SCANS_BEYOND_THE_PROMISE.ordinal());
+    run.scanMillis = copy -> millis.applyAsLong(copy, run.share());
+    return run;
+  }
 
   SlowingSchedule(long seed) {
     super(seed, RATE, Duration.ofSeconds(160), Duration.ZERO, 0.01);
@@ -61,7 +71,7 @@ final class SlowingSchedule extends PacedSchedule {
     return switch (slowing) {
       case SCANS_GROW -> after(about(9000 * share()));
       case SCANS_OF_ONE_COPY -> copy.equals("replica-1") ? after(about(7000)) : FREE;
-      case SCANS_BEYOND_THE_PROMISE -> after(about(15_000));
+      case SCANS_BEYOND_THE_PROMISE -> after(scanMillis.applyAsLong(copy));
       case HEARTBEATS -> FREE;
       case SCANS_OF_ONE_COPY_STARVE ->
           copy.equals("replica-1") ? starve(new CompletableFuture<>(), world.nowNanos(), 1) : FREE;
