@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.SimCopy;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -29,6 +30,20 @@ class DamagedSlotsSimulationTest {
     Schedules.requireStillHold(Damage::new, 36);
   }
 
+  @Test
+  @KnownIssue(
+      value = "slots are judged only where every copy has a snapshot",
+      failsWith = "(?s)no fail.*it waited for replica-1")
+  void aDamagedReceiptIsFoundWhileAnotherCopyStaysDown() {
+    Schedules.requireStillHold(
+        seed -> {
+          Damage run = new Damage(seed);
+          run.anotherIsDown = true;
+          return run;
+        },
+        3);
+  }
+
   private enum Harm {
     AMOUNTS,
     REMOVAL,
@@ -41,6 +56,7 @@ class DamagedSlotsSimulationTest {
     private static final String VICTIM = "replica-2";
 
     private final Harm harm;
+    private boolean anotherIsDown;
     private boolean struck;
     private long damagedAt;
 
@@ -52,6 +68,9 @@ class DamagedSlotsSimulationTest {
 
     @Override
     void plan() {
+      if (anotherIsDown) {
+        underLoad(300, 500, () -> cluster.copy("replica-1").goDown(Long.MAX_VALUE / 4));
+      }
       underLoad(
           1000,
           6000,
