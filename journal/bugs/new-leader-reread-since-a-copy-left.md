@@ -12,6 +12,8 @@ Two designs were dropped on paper. A progress for each copy would change what th
 
 The tallies take at most 2 MB, which is a quarter of an hour on the reference store. A copy is still read again from a gap in its history.
 
+At the full load on 8 cores, the same faults now give a report after 9 s.
+
 **Test.** `RereadSimulationTest`, whose expected failure now passes, and which plants each kind of bug on either side of the takeover.
 
 **Cost.** Larger facts while a copy is over 8 s behind.

@@ -1,9 +1,14 @@
 # Damage at rest is reported late when scans are slow
 
-Open. Recorded in the project's own manual. Beside another user's long transaction PostgreSQL keeps every dead row, and a scan grows slower. Damage that comes just
-after a scan began waits for that one, and then for the whole of the next. So it can take over 30 s once a scan takes over 15.
+**Found by** the simulation. **Still open.**
 
-If one scan takes over 30 s, nobody can know sooner. Between 15 and 30 s, scans that overlap would keep the promise, at twice the work for a server that is already slow.
-That was not tried.
+**How it shows.** With scans of 22 s, damage waits for one scan to end and then for all of the next. With scans of 11 to 19 s that differ between copies, the audit lags by 66.5 s.
 
-Test, expected to fail: `SlowScanSimulationTest`.
+**Cause.** A copy is scanned once at a time, and slow copies pass over different snapshots.
+
+| tried | result |
+|---|---|
+| A scan every 6.5 s, up to four at once on a copy | Both cases are then in time. But where load is what slows the scans, the lag grew to 65 and 78 s, against limits of 60 and 75 s. The throttle times a scan by the gap between two ends, and would have to learn their real length. Four scans of a large bank at once were not tried on a real store. |
+| The latest snapshot becomes common as soon as the last common one is done | The lag fell only to 61.3 s. |
+
+**Test.** `SlowScanSimulationTest`, expected to fail. Its scans have fixed times, since a search through 30 seeds lost the bug at a change of timing.
