@@ -17,3 +17,16 @@ Commit 5ebed77a, which also has the fixes of the SQL adapters, ran in the same w
 | `examples/mariadb-replicas.toml` | 4,026; 3,967; 3,417 | 3,518; 3,728; 4,122 |
 
 PostgreSQL's median fell by 8%: it committed 6% fewer, and the close took longer. Which fix costs that was not sought. MariaDB's lies inside the range of 0.4.0. Kafka, shards and ledgers were not timed.
+
+## With readers that pass nothing over, and the new binlog reader
+
+Commit d39c93ba ran the same four plans in the same way. The host was busier: in the first pair on SQL stores it kept the machine's cores waiting for over 300 s.
+
+| verified transfers a second | 0.4.0 | d39c93ba |
+|---|---|---|
+| `examples/full.toml` | 56,081; 55,486; 55,757 | 56,709; 56,450; 56,778 |
+| `examples/benchmark.toml` | 615,857; 689,514; 718,576 | 565,176; 728,018; 743,176 |
+| `examples/postgresql.toml` | 2,878; 7,213; 6,753 | 2,660; 5,959; 7,506 |
+| `examples/mariadb-replicas.toml` | 1,951; 4,104; 3,902 | 1,487; 3,185; 3,373 |
+
+No cost shows on the reference store. PostgreSQL's median is 12% lower, and MariaDB's 18%, which was lower in each pair. The fixes stay.

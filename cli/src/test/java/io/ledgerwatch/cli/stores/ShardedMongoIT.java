@@ -116,12 +116,14 @@ class ShardedMongoIT {
           run.node(run.report().at("/faults/1/nodes/0").asString()).get("address").asString();
       int struck = members(run, 1).contains(leader) ? 1 : 2;
       List<Long> gone = Objects.requireNonNull(logged.get(leader)).join();
-      expectFirstOf(gone, run, struck, violation);
+      int undone = expectFirstOf(gone, run, struck, violation);
       // How many it acknowledged alone is chance. The audit reads only what a majority has, so a
       // single one may as well never have been applied.
+      boolean single =
+          violation.at("/lost/transfers").asInt() == 1
+              && undone <= 1 + run.report().at("/transfers/unanswered").asInt();
       assertThat(violation.get("kind").asString())
-          .isEqualTo(
-              violation.at("/lost/transfers").asInt() > 1 ? "lost-history" : "missing-commit");
+          .matches(single ? "lost-history|missing-commit" : "lost-history");
       assertThat(violation.get("summary").asString()).contains("accounts on shard-" + struck + ".");
 
       String router = run.node("router-1").get("address").asString();
@@ -224,8 +226,8 @@ class ShardedMongoIT {
     }
   }
 
-  /** Takes the commits that a shard's oplog had before the fault. */
-  private static void expectFirstOf(List<Long> before, Run run, int shard, JsonNode violation)
+  /** Takes the commits that a shard's oplog had before the fault, and counts those gone. */
+  private static int expectFirstOf(List<Long> before, Run run, int shard, JsonNode violation)
       throws IOException {
     List<Long> gone = new ArrayList<>(before);
     commits(run.mongoUrl(String.join(",", members(run, shard))), CursorType.NonTailable)
@@ -233,6 +235,7 @@ class ShardedMongoIT {
     assertThat(violation.at("/lost/transfers").asInt()).isBetween(1, gone.size());
     assertThat(violation.get("first_bad_commit").asString())
         .isEqualTo(Collections.min(gone).toString());
+    return gone.size();
   }
 
   private static List<String> members(Run run, int shard) {
