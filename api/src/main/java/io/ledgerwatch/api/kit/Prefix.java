@@ -32,7 +32,7 @@ public abstract class Prefix implements Names.Pages {
   private static final String MARK = "ledgerwatch";
 
   /** All that a run or a doctor puts in an account or a receipt. */
-  private static final Pattern NUMBERS = Pattern.compile("-?[0-9]+( [0-9]+){0,3}");
+  private static final Pattern NUMBERS = Pattern.compile("-?[0-9]+( [0-9]+){0,5}");
 
   /** Long enough for several heartbeats of a live run. */
   private static final Duration QUIET = Duration.ofMillis(1500);

@@ -1,5 +1,6 @@
 package io.ledgerwatch.api.kit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -48,6 +49,16 @@ class PrefixTest {
     assertThatThrownBy(prefix::claim).hasMessageContaining("did not write");
     prefix.remove();
     assertThat(memory.rows).containsOnlyKeys(Keys.name(1), "owner");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"9 1 2 5", "9 1 2 0 3", "9 1 2 5 0 2"})
+  void everyFormOfReceiptIsRemoved(String receipt) {
+    prefix.claim();
+    memory.rows.put(Keys.name(Keys.of(Keys.RECEIPTS, 9)), receipt.getBytes(UTF_8));
+
+    prefix.remove();
+    assertThat(memory.rows).isEmpty();
   }
 
   @Test

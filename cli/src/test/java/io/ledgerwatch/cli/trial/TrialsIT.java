@@ -50,7 +50,17 @@ class TrialsIT {
   @Test
   @Tag("own-cores")
   void theFirstSeedsOfTheCampaignHold() throws Exception {
-    List<Trial> trials = LongStream.rangeClosed(1, 12).mapToObj(Draw::trial).toList();
+    expectToHold(1, 6);
+  }
+
+  @Test
+  @Tag("own-cores")
+  void soDoTheNext() throws Exception {
+    expectToHold(7, 12);
+  }
+
+  private void expectToHold(long firstSeed, long lastSeed) throws Exception {
+    List<Trial> trials = LongStream.rangeClosed(firstSeed, lastSeed).mapToObj(Draw::trial).toList();
 
     List<Score> scores = Bench.run(trials, dir, JOBS, (trial, score) -> {});
 
