@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
+import io.ledgerwatch.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** The login has REPLICATION, with which it may drop any slot. */
@@ -27,6 +28,28 @@ class ReplicationRightTest extends OnASharedServer {
             server.column("SELECT slot_name FROM pg_replication_slots WHERE slot_name = 'theirs'"))
         .as("the team's slot")
         .containsExactly("theirs");
+    assertThat(refusal).isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "only the names in a setup keep it from using REPLICATION",
+      failsWith = "the slots]\\s+Expecting \\w+:\\s+\\[]")
+  void norDoesOneThatBuildsTheFunctionsName() throws Exception {
+    server.execute("SELECT pg_create_physical_replication_slot('others')");
+    String setup =
+        OwnLedger.TABLE
+            + "DO $$ BEGIN EXECUTE format('SELECT pg_%s_replication_slot(%L)', 'drop', 'others'); END $$";
+    StoreSettings settings =
+        OwnLedger.settings(server.settings("built"), dir, Style.RELATIVE, setup);
+
+    Throwable refusal = catchThrowable(() -> ADAPTER.claim(settings, NEEDS));
+    ADAPTER.remove(settings);
+
+    assertThat(
+            server.column("SELECT slot_name FROM pg_replication_slots WHERE slot_name = 'others'"))
+        .as("the slots")
+        .containsExactly("others");
     assertThat(refusal).isInstanceOf(IllegalArgumentException.class);
   }
 }
