@@ -7,6 +7,24 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 
 Mended since 0.4.0, by harm alone:
 
+- [A damaged file of suspicions counted as empty](damaged-suspicions-counted-as-none.md)
+- [`doctor` passed adapters that then accused a sound store](doctor-passed-broken-adapters.md)
+- [On shards, a fence still covered a skipped commit](fence-on-a-sharded-store.md)
+- [`collect` on a full disk called a failed night inconclusive](full-disk-hid-a-nights-failure.md)
+- [Galera passed over a statement that no second node had applied](galera-statement-with-no-second-node.md)
+- [The rows of a snapshot in a topic were not judged](kafka-snapshot-rows.md)
+- [A wrong balance that came late was not judged](late-balance-was-dropped.md)
+- [A crash ten seconds later excused a wrong balance](later-crash-excused-a-balance.md)
+- [A store far below `min_load` passed while a standby was away](longer-load-met-min-load.md)
+- [A lost host's reads counted, and its suspicions did not](lost-host-kept-its-credit.md)
+- [A made-up balance passed between an account's lowest and highest](made-up-balance-between-bounds.md)
+- [A group in which all write is not tested at its default consistency](mysql-group-default-consistency.md)
+- [A copy mended its past before the audit read it](past-mended-before-the-audit.md)
+- [Readers that were behind passed commits over](readers-passed-commits-over.md)
+- [A list with half a transfer was forgotten](second-list-failed.md)
+- [A second try hid an inconclusive run](second-try-hid-an-unlisted-run.md)
+- [Workers read wrong receipts and balances, and did not notice](workers-did-not-judge-values.md)
+- [A wrong read waited in memory on a copy with no tokens](wrong-read-waited-for-tokens.md)
 - [A check's stored function saw only 21 rows](check-saw-21-rows.md)
 - [`collect` gave another verdict than `run`](collect-and-run-disagreed.md)
 - [A fleet passed with a fault that a dead host never applied](dead-host-owed-a-fault.md)
@@ -103,6 +121,18 @@ A failure was dropped:
 
 Mended since 0.4.0, by harm alone:
 
+- [Two columns of one type were confused once they had changed places](binlog-columns-changed-places.md)
+- [Logged rows were read by today's columns](binlog-todays-columns.md)
+- [Rows that were rolled back counted as written](binlog-undone-rows.md)
+- [A reloaded MariaDB replica was blamed for commits that it applied again](mariadb-replay-after-a-reload.md)
+- [A reset of MariaDB's binlog counted as lost history, or made positions fall](mariadb-reset-was-a-loss.md)
+- [A group's commits were misordered after a switch and back](mysql-group-switched-back.md)
+- [GTIDs that were only declared moved every position](mysql-gtid-purged-added-to.md)
+- [A reloaded replica kept its life](mysql-reload-kept-its-life.md)
+- [A snapshot predated a table that was swapped in](mysql-snapshot-before-a-swap.md)
+- [A trigger that was added in mid-run made an outage](postgresql-later-trigger-fails-transfers.md)
+- [Commits behind a pooler lengthened an outage](postgresql-pooled-commits-hang.md)
+- [A standby from last night's backup was a wrong read](standby-at-an-earlier-run.md)
 - [An online swap failed every transfer of a ledger](repack-stopped-a-ledger.md)
 - [Faults of the harness alone gave an outage by the store](cut-off-leader-blamed-the-store.md)
 - [A new type of the balance column failed a sound topic](kafka-balance-type.md)
@@ -152,6 +182,14 @@ Another run's or owner's things were taken for this run's:
 
 Mended since 0.4.0, by harm alone:
 
+- [With no history, an added row had no commit](added-row-without-history.md)
+- [A commit went unnamed when the first member left](commit-unnamed-without-the-first-member.md)
+- [Damage after a gap had bounds that began too late](gap-bounded-by-a-worked-out-history.md)
+- [A halted member's skipped commit was a stray write](halted-member-skipped-a-commit.md)
+- [A reader with an empty disk took a new topic for a loss](kafka-topic-made-anew.md)
+- [Wrong reads that outlasted the close were called a loss](long-wrong-reads-called-a-loss.md)
+- [The bounds of the first member's skip ended too early](skip-bounded-by-its-windows-start.md)
+- [A split was named at a commit that all members had](split-named-at-a-shared-marker.md)
 - [Bounds ended before the fault](bounds-that-ended-too-early.md)
 - [A partition was cut while its reader was down, and a later commit was named](kafka-cut-while-the-reader-is-down.md)
 - [A restored shard got no commit](restored-shard-got-no-commit.md)
@@ -199,6 +237,14 @@ A size, a number, a name or an option:
 
 Mended since 0.4.0, by harm alone:
 
+- [A lender's fault hid its borrower's](borrowers-own-fault-hidden.md)
+- [A borrower's recurring fault was two entries](healed-row-split-a-borrowers-entry.md)
+- [A commit that every copy lacked hid a borrower's wrong row](lost-commit-hid-a-borrowers-row.md)
+- [A member on a newer backup was not blamed](newer-backup-not-blamed.md)
+- [The entry of one lost commit was too sure of its kind](one-lost-commit-too-sure.md)
+- [A subscriber's skipped commit got a second entry](skipped-commit-left-no-slot.md)
+- [Sound members were blamed for another's unlogged heartbeat](sound-members-blamed-for-a-heartbeat.md)
+- [Different damage on two copies was one entry](two-damaged-copies-in-one-entry.md)
 - [A deleted row's missing leg got a second entry](missing-leg-of-a-deleted-row.md)
 - [One entry replayed as two](entry-replayed-as-two.md)
 - [Of members restored to different ages, only the oldest were blamed](only-the-oldest-backup-blamed.md)
@@ -246,6 +292,11 @@ A fixed time, or the wrong clock:
 
 Mended since 0.4.0, by harm alone:
 
+- [A stream that never opened cost a loss its commit](abandoned-claim-spoiled-a-count.md)
+- [The close gave up on a search that was at work](close-gave-up-on-a-working-search.md)
+- [A campaign counted only 500 faults of a run](count-above-500-faults.md)
+- [A crash was quoted without its cause](crash-quoted-without-its-alarm.md)
+- [A leader's kill had an outage of 0, and a shard's leader no kind](leaders-kill-without-an-outage.md)
 - [A clock fault made the longest time unread too low](clock-hid-time-unread.md)
 - [`count` was 6 for five strikes](count-above-the-strikes.md)
 - [A loss's "first" transfer was one of its last](first-lost-transfer-was-a-late-one.md)
@@ -285,6 +336,14 @@ A size, a number, a name or an option:
 
 Mended since 0.4.0, by harm alone:
 
+- [check started a user's program](check-started-an-adapter.md)
+- [A left process filled a file that had no name](hidden-file-filled-the-disk.md)
+- [A superuser's commit slipped past read_only](mysql-commit-past-read-only.md)
+- [What a killed setup was making stayed](mysql-half-made-object-stays.md)
+- [A setup's login stopped a replica that the plan did not list](mysql-login-stops-an-unlisted-replica.md)
+- [A setup changed its login's password](mysql-setup-changes-its-password.md)
+- [A check had all of its login's rights](postgresql-checks-had-every-right.md)
+- [A setup dropped a slot through the team's function](postgresql-setup-drops-a-slot.md)
 - [A setup's login missed one replica and stopped another](setup-login-and-replicas.md)
 - [Throwaway Galera handed a path with an apostrophe to a shell](galera-path-in-a-shell.md)
 - [On MySQL and MariaDB, what a setup had made was dropped by name](mysql-dropped-by-name.md)
@@ -343,6 +402,8 @@ A size, a number, a name or an option:
 
 Mended since 0.4.0, by harm alone:
 
+- [A known secret in an adapter's answers reached the report](known-password-from-an-adapter.md)
+- [Typed passwords were accepted, and commands with none refused](password-of-a-command-accepted.md)
 - [A password that was typed into a command stood in the reports](known-password-in-the-reports.md)
 - [The password of a JDBC URL was not masked](password-of-a-connection-string.md)
 - [What a fault command printed was copied into the evidence and the reports](private-output-was-published.md)
@@ -364,6 +425,19 @@ A race, or knowledge that ended with a process:
 
 Mended since 0.4.0, by harm alone:
 
+- [A member that kept restarting was never verified](backlog-asked-for-whole.md)
+- [An encrypted binlog was not read](binlog-encrypted.md)
+- [The binlog reader slept while it was behind](binlog-reader-slept-while-behind.md)
+- [A binlog that was reset was never read again](binlog-reset-kept-offsets.md)
+- [A follower that halted on a missing row got no finding](halted-follower-never-read.md)
+- [A Kafka reader could not restart after old commits had expired](kafka-restart-after-retention.md)
+- [A MySQL follower that had stopped at a missing row was never judged](mysql-halted-follower.md)
+- [A new leader read everything again since a copy left](new-leader-reread-since-a-copy-left.md)
+- [One large piece of history ended its auditor](piece-larger-than-the-heap.md)
+- [A subscriber with floating-point balances had no verdict on release 18](postgresql-18-float-balance.md)
+- [A swap of over 200,000 accounts had no verdict](postgresql-large-swap.md)
+- [A router that died in a heartbeat stopped the audit for a minute](router-died-in-a-heartbeat.md)
+- [A wrong balance was not reported while another copy was down](wrong-balance-waited-for-every-copy.md)
 - [A restarted reader doubted records from before the run](kafka-doubt-from-before-the-run.md)
 - [Two large oplog entries stopped the audit of a shard](mongodb-large-entries-stopped-a-shard.md)
 - [With `audit_delay`, a fault that could never come was accepted](fault-due-in-the-audit-delay.md)
@@ -441,6 +515,15 @@ A fixed time, or the wrong clock:
 
 Mended since 0.4.0, by harm alone:
 
+- [The archive did not start under a path with a colon](archive-under-a-colon.md)
+- [A run with fees blocked all later ones on etcd and MongoDB](fees-left-rows-behind.md)
+- [A returning storage node collected pinned history](hint-of-a-pin-expired.md)
+- [Asynchronous MySQL got no warning](mysql-async-had-no-warning.md)
+- [A login with CREATEROLE lost its grants in a setup](postgresql-createrole-loses-grants.md)
+- [`shrink --time 1s` ran for 162 s](shrink-ignored-its-time.md)
+- [`shrink` tried no plan, and said that none failed](shrink-tried-nothing.md)
+- [A stalled fleet restarted for ever](stalled-fleet-restarted-for-ever.md)
+- [A typo below 10,000 hosts took 20 s to name](typo-below-a-long-list.md)
 - [A dump with default privileges was refused](dump-with-default-privileges.md)
 - [A setup waited for its own lock](setup-waited-for-its-own-lock.md)
 - [A run that was killed while it sharded its collection blocked all later ones](mongodb-killed-while-sharding.md)
@@ -495,6 +578,8 @@ A size, a number, a name or an option:
 
 Mended since 0.4.0, by harm alone:
 
+- [A test split a password's hash in two](ci-salt-with-a-line-end.md)
+- [A test of a shard's loss needed two commits, and got one](ci-shard-lost-one-commit.md)
 - [CI's install step failed on a fresh machine, and said nothing](ci-install-failed-in-silence.md)
 
 Nothing looked there:
