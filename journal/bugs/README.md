@@ -515,6 +515,7 @@ A fixed time, or the wrong clock:
 
 Mended since 0.4.0, by harm alone:
 
+- [Each stream that ends leaves a closure](closures-of-ended-streams.md)
 - [The archive did not start under a path with a colon](archive-under-a-colon.md)
 - [A run with fees blocked all later ones on etcd and MongoDB](fees-left-rows-behind.md)
 - [A returning storage node collected pinned history](hint-of-a-pin-expired.md)
