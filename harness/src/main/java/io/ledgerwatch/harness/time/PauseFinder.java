@@ -72,11 +72,14 @@ public final class PauseFinder {
                     gap -> isLong(gap) || gap.millis() - gap.waitMillis() >= Spans.LEAST_GAP_MILLIS)
                 .map(gap -> gap.within(recent.settledMillis(), gap.to()))
                 .toList());
-    // Without a reason, the workers' word may only be on its way.
+    // Without a reason, the workers' word may only be on its way. That of an earlier pause lapses
+    // with the next commit, or word that is always late would keep the pause going for good.
+    List<Pause> sinceLastCommit =
+        before.stream().filter(pause -> pause.atMillis() >= open.from()).toList();
     boolean stand =
         isLong(open)
             || sight.hindrance != null
-            || reasonFor(effort.offers().openGap(now), before).isPresent();
+            || reasonFor(effort.offers().openGap(now), sinceLastCommit).isPresent();
     List<Gap> idle = stand ? effort.offers().gapsUntil(now) : effort.offers().gaps();
     long through = settledThrough(recent, gaps, open);
     Stops settled = new Stops(new ArrayList<>(), new ArrayList<>());

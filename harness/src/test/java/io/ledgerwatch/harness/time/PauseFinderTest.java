@@ -127,6 +127,21 @@ class PauseFinderTest {
   }
 
   @Test
+  void aPauseEndsThoughTheWorkersWordIsAlwaysLate() {
+    pass(2000, Workers.COMMIT);
+    hindrance = QUORUM;
+    pass(3000, Workers.STAND);
+    hindrance = null;
+    for (int i = 0; i < 30; i++) {
+      now += 100;
+      told = Effort.until(now - 1800);
+      look();
+    }
+
+    assertThat(found.unsettled().pauses()).noneMatch(Pause::ongoing);
+  }
+
+  @Test
   void theGapsThatALowRateLeavesAreNoPausesButAStopAmongThemIs() {
     finder = finder(1, 100);
     pass(100_000, Workers.TRY).commit(now).pass(50_000, Workers.TRY);
