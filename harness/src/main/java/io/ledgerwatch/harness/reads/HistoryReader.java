@@ -31,6 +31,9 @@ final class HistoryReader implements Reader {
   /** It also lists again from the last heartbeat, unless heartbeats have stopped for so long. */
   private static final long LONGEST_STRETCH_HANDED_ON_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A step that takes no longer than so many small calls is slow only as its copy or link is. */
+  private static final int CALLS_IN_A_STEP = 8;
+
   /** A step that had more than a heartbeat. */
   private record Step(long after, long at) {}
 
@@ -104,6 +107,7 @@ final class HistoryReader implements Reader {
   private void step() {
     stepping = true;
     overdue = false;
+    long askedAt = loop.nanoTime();
     loop.when(
         area.wholeCopy()
             ? tallies.checkTokens().thenCompose(checked -> copy.newest())
@@ -111,14 +115,14 @@ final class HistoryReader implements Reader {
         (newest, failure) -> {
           stepping = failure == null;
           if (stepping) {
-            stepTo(newest);
+            stepTo(newest, loop.nanoTime() - askedAt);
           } else {
             sweeps.stepped(false);
           }
         });
   }
 
-  private void stepTo(long newest) {
+  private void stepTo(long newest, long callNanos) {
     boolean late = loop.nanoTime() - steppedAt > MAX_LAG_NANOS;
 
     if (position == 0 || newest < position || late) {
@@ -138,7 +142,9 @@ final class HistoryReader implements Reader {
           stepping = false;
           if (failure == null) {
             measure(listed, count, startedAt);
-            boolean inTime = loop.nanoTime() - startedAt < Sweeps.BRIEF_FAULT_NANOS;
+            boolean inTime =
+                loop.nanoTime() - startedAt
+                    < Math.max(Sweeps.BRIEF_FAULT_NANOS, CALLS_IN_A_STEP * callNanos);
             boolean readAll = take(listed, count, most, after, newest);
             // With few changes it is the store that is slow, and less load would not help.
             sweeps.stepped(!(inTime && readAll) && size(listed) > Slices.MANY_CHANGES);

@@ -73,6 +73,9 @@ public final class MisreadStore {
   /** What every answer takes, beyond its way. */
   Duration slowness = Duration.ZERO;
 
+  /** What a list of changes takes besides. */
+  Duration listTime = Duration.ZERO;
+
   /** For each copy, the nodes that have asked for its history. */
   final Map<String, Set<String>> historyReaders = new HashMap<>();
 
@@ -263,7 +266,7 @@ public final class MisreadStore {
       return Optional.of(
           (copy, range, after, through, pages) -> {
             historyReaders.computeIfAbsent(copy, first -> new TreeSet<>()).add(node.self());
-            return call(() -> changes(range, after, through)).thenAccept(pages);
+            return call(() -> changes(range, after, through), listTime).thenAccept(pages);
           });
     }
 
@@ -291,11 +294,15 @@ public final class MisreadStore {
     public void close() {}
 
     private <T> CompletableFuture<T> call(Supplier<T> work) {
+      return call(work, Duration.ZERO);
+    }
+
+    private <T> CompletableFuture<T> call(Supplier<T> work, Duration more) {
       CompletableFuture<Void> arrived = new CompletableFuture<>();
       CompletableFuture<Void> returned = new CompletableFuture<>();
       long oneWay = world.nanosBetween(0, 3);
       node.schedule(Duration.ofNanos(oneWay), () -> arrived.complete(null));
-      node.schedule(slowness.plusNanos(2 * oneWay), () -> returned.complete(null));
+      node.schedule(slowness.plus(more).plusNanos(2 * oneWay), () -> returned.complete(null));
       return arrived.thenApply(ignored -> work.get()).thenCombine(returned, (answer, at) -> answer);
     }
 

@@ -519,7 +519,7 @@ class ReadersTest {
   @Test
   void theTimeInWhichCommitsArePassedOverDoesNotCountAndIsReported() {
     start(1, CopyKind.MEMBER, false);
-    store.slowness = Duration.ofMillis(600);
+    store.listTime = Duration.ofMillis(1200);
     run(4000);
     assertThat(facts.passedOver()).as("where only the store is slow").isEmpty();
     assertThat(facts.areas()).allMatch(area -> area.keptUpMillis() > 4000);
@@ -533,6 +533,18 @@ class ReadersTest {
     assertThat(facts.missedSteps()).isGreaterThan(before.missedSteps());
     assertThat(facts.areas().get(0).keptUpMillis()).isEqualTo(before.areas().get(0).keptUpMillis());
     assertThat(facts.counts(Instant.EPOCH).longestUnreadMillis()).isGreaterThan(4000);
+  }
+
+  @Test
+  void aSlowLinkIsNotHeldAgainstTheReadersUnderAnyLoad() {
+    start(1, CopyKind.MEMBER, false);
+    store.slowness = Duration.ofMillis(600);
+    world.start("more load").every(Duration.ofMillis(20), () -> transfer(30));
+
+    run(8000);
+
+    assertThat(facts.missedSteps()).isZero();
+    assertThat(facts.areas()).allMatch(area -> area.keptUpMillis() > 8000);
   }
 
   @Test
