@@ -121,7 +121,10 @@ final class Entrance {
       return Optional.empty();
     }
     // A host that is still at work may be writing to the store.
-    if (own.stage() == Stage.NEW && atWork.isEmpty()) {
+    // And a claim empties the last run's rows, so it waits until enough hosts are up for a new one.
+    if (own.stage() == Stage.NEW
+        && atWork.isEmpty()
+        && panel.isQuorum(panel.hosts().stream().filter(heard::containsKey).toList())) {
       founding.get().ifPresent(run -> own = new Greeting(Stage.OFFERS, run));
     }
     return Optional.ofNullable(own.identity())

@@ -55,7 +55,7 @@ class EntranceTest {
   void theFounderStartsOnceAQuorumHasItsOfferAndTheOthersAfterIt() {
     Entrance founder = fresh("a");
     Entrance other = fresh("b");
-    assertThat(founder.hear(Map.of("b", other.greeting()))).isEmpty();
+    assertThat(founder.hear(Map.of("b", other.greeting(), "c", Greeting.NEW))).isEmpty();
     assertThat(other.hear(Map.of("a", founder.greeting(), "c", waits(TONIGHT)))).isEmpty();
     assertThat(founder.hear(Map.of("b", other.greeting()))).isEmpty();
     assertThat(founder.hear(Map.of("b", other.greeting(), "c", waits(TONIGHT)))).contains(TONIGHT);
@@ -66,6 +66,16 @@ class EntranceTest {
   @Test
   void aReplacedFounderJoinsWithAThirdAwayAndClaimsNothing() {
     assertThat(fresh("a").hear(Map.of("b", in(OLD), "c", in(OLD), "d", in(OLD)))).contains(OLD);
+    assertThat(claims).isZero();
+  }
+
+  @Test
+  void aReplacedFounderThatComesAfterTheEndLeavesTheFinishedRunsRowsAlone() {
+    Entrance founder = fresh("a");
+
+    assertThat(founder.hear(Map.of("b", in(OLD)))).isEmpty();
+    assertThat(founder.hear(Map.of())).isEmpty();
+    assertThat(founder.hear(Map.of("f", Greeting.NEW))).isEmpty();
     assertThat(claims).isZero();
   }
 
