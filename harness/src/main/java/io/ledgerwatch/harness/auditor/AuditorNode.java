@@ -272,8 +272,10 @@ public final class AuditorNode {
   private LeaderUpdate.Reply reply(
       Facts.Digest theirs, LeaderUpdate.Cargo cargo, CheckIns.Batch batch) {
     Facts mine = keeper.facts();
+    // After a finding no pass can come, and a large run's leader needs its core for the search.
+    Facts told = mine.filings().isEmpty() ? mine : shared();
     return new LeaderUpdate.Reply(
-        cargo == LeaderUpdate.Cargo.NONE ? mine.notes(theirs) : cargo.from(mine, theirs),
+        cargo == LeaderUpdate.Cargo.NONE ? mine.notes(theirs) : cargo.from(told, theirs),
         digest(),
         mine.ending() == null ? null : keeper.view(),
         keeper.savedWindow(),
