@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.sim;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
@@ -42,7 +43,8 @@ final class SlowingSchedule extends PacedSchedule {
 
   /** Scans beyond the promise, whose times go by the copy and the share of the slow time passed. */
   static SlowingSchedule withScansOf(ToLongBiFunction<String, Double> millis) {
-    SlowingSchedule run = new SlowingSchedule(Slowing.SCANS_BEYOND_THE_PROMISE.ordinal());
+    SlowingSchedule run =
+        new SlowingSchedule(List.of(Slowing.values()).indexOf(Slowing.SCANS_BEYOND_THE_PROMISE));
     run.scanMillis = copy -> millis.applyAsLong(copy, run.share());
     return run;
   }
