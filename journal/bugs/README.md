@@ -182,6 +182,7 @@ Another run's or owner's things were taken for this run's:
 
 Mended since 0.4.0, by harm alone:
 
+- [A borrower turned an exact commit into bounds](borrower-blurred-a-commit.md)
 - [With no history, an added row had no commit](added-row-without-history.md)
 - [A commit went unnamed when the first member left](commit-unnamed-without-the-first-member.md)
 - [Damage after a gap had bounds that began too late](gap-bounded-by-a-worked-out-history.md)
@@ -292,6 +293,7 @@ A fixed time, or the wrong clock:
 
 Mended since 0.4.0, by harm alone:
 
+- [The readers' counts swamped a leader that was searching](readers-counts-swamped-the-leader.md)
 - [A stream that never opened cost a loss its commit](abandoned-claim-spoiled-a-count.md)
 - [The close gave up on a search that was at work](close-gave-up-on-a-working-search.md)
 - [A campaign counted only 500 faults of a run](count-above-500-faults.md)
@@ -336,6 +338,7 @@ A size, a number, a name or an option:
 
 Mended since 0.4.0, by harm alone:
 
+- [A replaced first host emptied a finished run's rows](late-first-host-emptied-the-prefix.md)
 - [check started a user's program](check-started-an-adapter.md)
 - [A left process filled a file that had no name](hidden-file-filled-the-disk.md)
 - [A superuser's commit slipped past read_only](mysql-commit-past-read-only.md)
@@ -425,6 +428,7 @@ A race, or knowledge that ended with a process:
 
 Mended since 0.4.0, by harm alone:
 
+- [A pause never ended where the workers' word was late](pause-outlived-its-cause.md)
 - [A member that kept restarting was never verified](backlog-asked-for-whole.md)
 - [An encrypted binlog was not read](binlog-encrypted.md)
 - [The binlog reader slept while it was behind](binlog-reader-slept-while-behind.md)
@@ -515,7 +519,6 @@ A fixed time, or the wrong clock:
 
 Mended since 0.4.0, by harm alone:
 
-- [Each stream that ends leaves a closure](closures-of-ended-streams.md)
 - [The archive did not start under a path with a colon](archive-under-a-colon.md)
 - [A run with fees blocked all later ones on etcd and MongoDB](fees-left-rows-behind.md)
 - [A returning storage node collected pinned history](hint-of-a-pin-expired.md)
