@@ -9,6 +9,7 @@ The reviewer is a model that wrote none of these changes. It read each test whos
 | `ShardedMongoIT` | a loss of one transfer may be a `missing-commit` | The old form was wrong: one commit that was lost unread looks like one that was never applied. The commit is still held against the oplog. At first the product's own count chose the kind. Since this review, the oplog must also show that only one answered commit is gone. |
 | `LossSchedule` | harness faults excuse nothing; a lost transfer with no reply excuses bounds; an unordered borrower may go unblamed | Stricter under harness faults. **Looser** otherwise: an exact count needs no commit, any unanswered transfer excuses a missing one, and the borrower can be cleared. With the first and last closed, 119 of its seeds still held. |
 | `ReadersTest` | "a hidden commit is caught though all readers stand still" became "that time is made up" | Right: no product could pass the old form. But readers that are only behind may still pass over a tenth of the load and 5 s, and no test shows that miss. |
+| `ReadersTest`, commits passed over | only lists are slow, and no longer every call | **Looser,** as the product is: its old case, calls of 600 ms, is now required to count as keeping up. |
 | `OwnChecksTest` | a superuser's check is refused for the names in it, and no longer by the server | Follows [an undone fix](bugs/postgresql-checks-had-every-right.md). **Looser,** as the product is. |
 | `WrongAnswerSimulationTest` | a stale leg on a copy that reports no restarts is inconclusive, and no longer a fail | Looser with the product, and right: two reads prove nothing if a failover between them would go unreported. A pass is still refused. |
 | `HistoryInHandTest` | its mark is gone | It also passes if the read is refused. `LargePieceTest` is the test of the fix. |
@@ -31,6 +32,7 @@ The reviewer is a model that wrote none of these changes. It read each test whos
 | `ChangeFileTest`, `PinBookTest` | A change is kept until it is judged, and a hint until the next. Both still require that these go in the end. |
 | `GtidOrderTest` | Its expected failure moved to real servers, in `MariaReplicasTest`. |
 | `SlowScanSimulationTest` | Two expected failures have fixed times in place of a search of seeds, and the same patterns. |
+| `EntranceTest` | The founder hears one more host before it claims the store. The assertions are the same, and a new case has too few hosts. |
 | `StoredRunIT` | "At most" is no longer added to a line that has it. |
 | `FleetSchedule` | It weighs the trouble to its end again, which undoes the loosening of 4168ea0f but for the first 3 s. |
 | `RunSchedule`, `Schedules`, `OwnTotalSimulationTest`, `CheckIT`, `SecretsIT`, `TypedSecretsTest`, `FencerTest`, `PastBalancesTest`, `HaltedReplicaTest`, `WrongAnswerSchedule` | More cases or conditions. |
