@@ -15,7 +15,7 @@ The oracle now goes by what the schedule did: a strike must lie within the bound
 - Numbers can begin to slip at a heartbeat, before the first transfer.
 - A follower that takes rows in any order is not examined after a loss.
 
-A schedule takes about two seconds of one core, so that is far from enough to call the rest sound.
+425 more were played on the last build, and one failed: after a fork, a borrower got a second entry (`LendingTest`). A schedule takes about two seconds of one core, so all this is far from enough to call the rest sound.
 
 ## What stays
 

@@ -9,6 +9,7 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Exhibit.Observation;
 import io.ledgerwatch.audit.judge.Exhibit.Source;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +81,25 @@ class LendingTest {
             "f", 5, List.of(new Observation(Source.CHECKED, "f", 5, true, "100"), once.get(1)));
 
     assertThat(entries(healed, lasted)).hasSize(1);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a borrowed history can mix both sides of a fork, and is believed",
+      failsWith = "(?s)Expected size: 1 but was: 2.*stray-write \\[f]")
+  void whatItSeemsToWriteAfterALossIsNoSecondFault() {
+    List<Exhibit.Slot> slots = ALL.stream().map(one -> new Exhibit.Slot(one, true, null)).toList();
+    Exhibit loss =
+        new Exhibit.Loss(
+            null,
+            Court.transfer(Outcome.COMMITTED, 50),
+            50,
+            10,
+            99,
+            new Finding.Lost(14, 46, true),
+            slots);
+
+    assertThat(entries(loss, stray("f", 51))).hasSize(1);
   }
 
   @Test
