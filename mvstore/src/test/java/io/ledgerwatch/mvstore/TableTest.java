@@ -10,6 +10,7 @@ import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Values;
+import io.ledgerwatch.testing.KnownIssue;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -134,6 +135,23 @@ class TableTest {
         to.put(version, 1750L * random.nextInt(40), column(value), 0);
       }
       to.advance(version);
+    }
+  }
+
+  @Test
+  @KnownIssue(
+      value = "each read of the past walks every later change of its rows",
+      failsWith = "expected: 2000\\s+but was: 768")
+  void aLateReaderWalksTheLongChainsOnlyOnce() {
+    for (long version = 1; version <= 200_000; version++) {
+      put(version, version % 2000, "v" + version);
+    }
+    table.advance(200_000);
+    check(KeyRange.ALL, 5000, 5000);
+
+    assertThat(table.scan(9000, KeyRange.ALL).rows().size()).isEqualTo(2000);
+    for (long at : new long[] {9000, 3000, 120_001, 199_999}) {
+      check(KeyRange.ALL, at, at);
     }
   }
 
