@@ -11,6 +11,7 @@ import io.ledgerwatch.harness.reads.Question;
 import io.ledgerwatch.harness.reads.ReadDoubt;
 import io.ledgerwatch.harness.reads.Suspicion;
 import io.ledgerwatch.harness.reads.ToldChanges;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,17 @@ class ReadAuditTest {
 
     assertThat(judge(wrong).get(0).stage()).isInstanceOf(ReadDoubt.class);
     assertThat(judge(last).get(0).stage()).isInstanceOf(Question.UnlessCrashed.class);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "with no tokens, nothing shows that a crash took a balance back",
+      failsWith = "(?s)a balance that a crash undid.*Unanswerable")
+  void aCopyWithNoTokensMayLoseACommitThatItShowedAndNeverAcknowledged() {
+    BalanceChange undone =
+        ToldChanges.of(1, "primary", 103, 104, heartbeat(6), heartbeat(6), CopyState.UNKNOWN);
+
+    assertThat(judge(undone)).as("a balance that a crash undid").isEmpty();
   }
 
   private List<Suspicion> judge(BalanceChange change) {
