@@ -672,4 +672,17 @@ class ReadersTest {
     spec = Specs.of(BANK, 1, 500, 1, 1, 5);
     theAuditIsToldWhatHistoryFirstListed();
   }
+
+  @Test
+  @KnownIssue(
+      value = "readers may miss a tenth of the load and 5 s more",
+      failsWith = "the seconds that were passed over")
+  void everySecondThatWasPassedOverIsStillOwed() {
+    AreaReading behind =
+        new AreaReading("primary", List.of(), 0, 0, 0, 0, 0, 0, 5, 60_000, 5, 50_000);
+    Reading reading =
+        Reading.owedFor(Duration.ofMinutes(1)).merge(new Reading(List.of(behind), 0, 0));
+
+    assertThat(reading.shortfall()).as("the seconds that were passed over").isPresent();
+  }
 }
