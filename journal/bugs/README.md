@@ -428,6 +428,7 @@ A race, or knowledge that ended with a process:
 
 Mended since 0.4.0, by harm alone:
 
+- [An audit that was 40 s late fell far behind](late-audit-fell-behind.md)
 - [A pause never ended where the workers' word was late](pause-outlived-its-cause.md)
 - [A member that kept restarting was never verified](backlog-asked-for-whole.md)
 - [An encrypted binlog was not read](binlog-encrypted.md)
