@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.cli.hunt.Charter;
 import io.ledgerwatch.cli.hunt.Seeds;
 import io.ledgerwatch.report.ReportJson;
-import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -42,13 +41,12 @@ class TrendCommandTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "campaigns of the same seeds get no allowance for the spread of their elections",
-      failsWith = "within the earlier nights' spread]\\s+expected: 0\\s+but was: 4")
   void anOutageThatEarlierNightsHaveExceededIsNoRegression() throws IOException {
     assertThat(trend(night(4500), night(6100), night(4400), night(4600), night(6000)))
         .as("within the earlier nights' spread")
         .isZero();
+    assertThat(trend(night(4500), night(6100))).as("one more round of an election").isZero();
+    assertThat(trend(night(4500), night(4400), night(4600), night(4550), night(9000))).isEqualTo(4);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.ledgerwatch.report;
 import io.ledgerwatch.audit.Verdict;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -82,7 +83,8 @@ public record Trend(
   public record Comparison(
       String figure, long last, long median, long resolution, boolean regressed) {}
 
-  public static Trend of(List<Folder> folders, double maxRegression) {
+  /** With {@code sameFaults}, all are campaigns of one plan and the same seeds. */
+  public static Trend of(List<Folder> folders, double maxRegression, boolean sameFaults) {
     List<Night> nights = folders.stream().map(Folder::night).toList();
     int last = folders.size() - 1;
     List<Comparison> comparisons = new ArrayList<>();
@@ -93,7 +95,7 @@ public record Trend(
               .filter(one -> one.all(figure).findAny().isPresent())
               .toList();
       if (!others.isEmpty()) {
-        comparisons.add(compare(figure, folders.get(last), others, maxRegression));
+        comparisons.add(compare(figure, folders.get(last), others, maxRegression, sameFaults));
       }
     }
     return new Trend(
@@ -105,11 +107,13 @@ public record Trend(
   }
 
   private static Comparison compare(
-      String figure, Folder last, List<Folder> others, double maxRegression) {
+      String figure, Folder last, List<Folder> others, double maxRegression, boolean sameFaults) {
     long value = last.median(figure);
     long usual = Ranks.median(others.stream().mapToLong(one -> one.median(figure)));
     long own = Ranks.median(last.all(figure).mapToLong(RunFigures.Figure::resolution));
-    long resolution = own + chance(figure, own, last, others);
+    long chance = chance(figure, own, last, others);
+    long resolution =
+        own + (sameFaults ? Math.min(chance, timing(figure, own, last, others)) : chance);
     long worseBy = figure.equals(RunFigures.RATE) ? usual - value : value - usual;
     return new Comparison(
         figure,
@@ -126,15 +130,35 @@ public record Trend(
     double squares = Math.pow(FIRST_SPREAD * (double) resolution, 2);
     long freedom = 1;
     for (Folder one : drawn) {
-      double mean = one.all(figure).mapToLong(RunFigures.Figure::value).average().orElseThrow();
-      squares += one.all(figure).mapToDouble(run -> Math.pow((double) run.value() - mean, 2)).sum();
+      squares += squares(one.all(figure).mapToLong(RunFigures.Figure::value).toArray());
       freedom += one.all(figure).count() - 1;
     }
-    double few =
-        1.0 / last.all(figure).count()
-            + 1.0 / others.stream().flatMap(one -> one.all(figure)).count();
     return drawn.isEmpty()
         ? 0
-        : Math.round(STANDARD_ERRORS * Math.sqrt(squares / (double) freedom * few));
+        : Math.round(
+            STANDARD_ERRORS
+                * Math.sqrt(squares / (double) freedom * fewness(figure, last, others)));
+  }
+
+  /**
+   * How far apart campaigns of the same faults can be, as no two elections take the same time: by
+   * how much the earlier ones differ.
+   */
+  private static long timing(String figure, long resolution, Folder last, List<Folder> others) {
+    double squares =
+        Math.pow((double) resolution, 2) * fewness(figure, last, others)
+            + squares(others.stream().mapToLong(one -> one.median(figure)).toArray());
+    return Math.round(STANDARD_ERRORS * Math.sqrt(squares / others.size()));
+  }
+
+  private static double fewness(String figure, Folder last, List<Folder> others) {
+    return 1.0 / last.all(figure).count()
+        + 1.0 / others.stream().flatMap(one -> one.all(figure)).count();
+  }
+
+  /** The sum of their squared distances from their mean. */
+  private static double squares(long[] values) {
+    double mean = Arrays.stream(values).average().orElseThrow();
+    return Arrays.stream(values).mapToDouble(value -> Math.pow((double) value - mean, 2)).sum();
   }
 }

@@ -47,10 +47,10 @@ class TrendTest {
   @Test
   void aReleaseThatMeasuredNoOutageIsNotTakenToHaveHadNone() throws IOException {
     Trend.Folder old = folder(Report.read(Path.of("src/test/resources/format-1")));
-    assertThat(Trend.of(List.of(old, night(22_000)), 0.2).comparisons())
+    assertThat(Trend.of(List.of(old, night(22_000)), 0.2, false).comparisons())
         .extracting(Trend.Comparison::figure)
         .containsExactly(RunFigures.RATE);
-    assertThat(new TrendPage(Trend.of(List.of(old, night(22_000)), 0.2)).lines())
+    assertThat(new TrendPage(Trend.of(List.of(old, night(22_000)), 0.2, false)).lines())
         .last()
         .asString()
         .contains("not compared", "kill member, 22.0 s");
@@ -81,7 +81,8 @@ class TrendTest {
   void thePageChartsEachKindAndKeepsNamesAsText() {
     String markup = "</title><script>alert(1)</script>";
     Trend.Folder last = new Trend.Folder(markup, Verdict.PASS, false, night(47_000).runs());
-    Document page = Jsoup.parse(new TrendPage(Trend.of(List.of(night(22_000), last), 0.2)).html());
+    Document page =
+        Jsoup.parse(new TrendPage(Trend.of(List.of(night(22_000), last), 0.2, false)).html());
     assertThat(page.select("script")).isEmpty();
     assertThat(page.select("header").text())
         .contains("WORSE " + markup, "outage on kill member: 47.0 s, against 22.0 s");
@@ -90,7 +91,7 @@ class TrendTest {
   }
 
   private static List<String> worse(double allowed, Trend.Folder... nights) {
-    return Trend.of(List.of(nights), allowed).comparisons().stream()
+    return Trend.of(List.of(nights), allowed, false).comparisons().stream()
         .filter(Trend.Comparison::regressed)
         .map(Trend.Comparison::figure)
         .toList();

@@ -72,14 +72,7 @@ public final class KnownSecrets {
 
   /** Hides those that are known now, in many texts. */
   public UnaryOperator<String> hider() {
-    List<String> now = spellings();
-    return text -> {
-      String hidden = text;
-      for (String secret : now) {
-        hidden = hidden.replace(secret, HIDDEN);
-      }
-      return hidden;
-    };
+    return hiding(spellings().stream().map(KnownSecrets::everywhere).toList());
   }
 
   /**
@@ -87,19 +80,27 @@ public final class KnownSecrets {
    * where it stands as a password.
    */
   public UnaryOperator<String> sparingHider() {
-    List<Pattern> now =
+    return hiding(
         spellings().stream()
-            .map(
-                secret ->
-                    isEveryday(secret)
-                        ? "(?<=:)%1$s(?=@)|(?<=(?i:password[= ]|pwd=)| -p)%1$s\\b".formatted(secret)
-                        : Pattern.quote(secret))
-            .map(Pattern::compile)
-            .toList();
+            .map(secret -> isEveryday(secret) ? asAPassword(secret) : everywhere(secret))
+            .toList());
+  }
+
+  private static UnaryOperator<String> everywhere(String secret) {
+    return text -> text.replace(secret, HIDDEN);
+  }
+
+  private static UnaryOperator<String> asAPassword(String word) {
+    Pattern place =
+        Pattern.compile("(?<=:)%1$s(?=@)|(?<=(?i:password[= ]|pwd=)| -p)%1$s\\b".formatted(word));
+    return text -> place.matcher(text).replaceAll(HIDDEN);
+  }
+
+  private static UnaryOperator<String> hiding(List<UnaryOperator<String>> steps) {
     return text -> {
       String hidden = text;
-      for (Pattern secret : now) {
-        hidden = secret.matcher(hidden).replaceAll(HIDDEN);
+      for (UnaryOperator<String> step : steps) {
+        hidden = step.apply(hidden);
       }
       return hidden;
     };

@@ -73,8 +73,12 @@ public final class TrendCommand implements Callable<Integer> {
       throw new UsageException(
           out + " holds a campaign and its page; name another folder with --out");
     }
+    List<Trend.Folder> folders = dirs.stream().map(this::read).toList();
+    boolean sameFaults =
+        seedSets.size() == 1 && plans.size() <= 1 && folders.stream().allMatch(Trend.Folder::drawn);
     Trend trend =
-        Trend.of(folders(), new BigDecimal(percent.group(1)).movePointLeft(2).doubleValue());
+        Trend.of(
+            folders, new BigDecimal(percent.group(1)).movePointLeft(2).doubleValue(), sameFaults);
     TrendPage page = new TrendPage(trend);
     Path html = out.resolve("index.html");
     try {
@@ -89,16 +93,6 @@ public final class TrendCommand implements Callable<Integer> {
     page.lines().forEach(System.out::println);
     System.out.println("See " + html);
     return trend.regressed() ? Report.OBJECTIVE_MISSED : 0;
-  }
-
-  /** Campaigns of one plan and the same seeds have the same faults, so they differ as runs do. */
-  private List<Trend.Folder> folders() {
-    List<Trend.Folder> all = dirs.stream().map(this::read).toList();
-    boolean alike =
-        seedSets.size() == 1 && plans.size() <= 1 && all.stream().allMatch(Trend.Folder::drawn);
-    return all.stream()
-        .map(one -> new Trend.Folder(one.name(), one.verdict(), one.drawn() && !alike, one.runs()))
-        .toList();
   }
 
   private Trend.Folder campaign(Path dir) throws IOException {

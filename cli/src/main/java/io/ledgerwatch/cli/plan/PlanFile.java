@@ -172,28 +172,18 @@ public final class PlanFile {
 
   private UsageException notToml(JacksonException e) {
     int line = e.getLocation() == null ? 1 : Math.max(1, e.getLocation().getLineNr());
-    String shown = text.lines().skip(line - 1L).findFirst().orElse("").strip();
-    if (!TypedSecrets.repeatable(shown).equals(shown)) {
-      return new UsageException(
-          "%s:%d: not valid TOML; text needs plain quotes: %.100s"
-              .formatted(name, line, TypedSecrets.repeatable(shown)));
+    String typed = text.lines().skip(line - 1L).findFirst().orElse("").strip();
+    String shown = TypedSecrets.repeatable(typed);
+    Matcher bare = BARE_TEXT.matcher(typed);
+    String why = " (%s): %.100s".formatted(e.getOriginalMessage(), shown);
+    if (PASTED.matcher(typed).find()) {
+      why = "; retype its no-break spaces or curly quotes: %.100s".formatted(shown);
+    } else if (bare.matches() && value(bare.group(2)).equals(StringNode.valueOf(bare.group(2)))) {
+      why =
+          "; add quotes: %.60s = \"%.60s\""
+              .formatted(bare.group(1), shown.equals(typed) ? bare.group(2) : "...");
     }
-    if (PASTED.matcher(shown).find()) {
-      return new UsageException(
-          "%s:%d: not valid TOML; retype its no-break spaces or curly quotes: %.100s"
-              .formatted(name, line, shown),
-          e);
-    }
-    Matcher bare = BARE_TEXT.matcher(shown);
-    if (bare.matches() && value(bare.group(2)).equals(StringNode.valueOf(bare.group(2)))) {
-      return new UsageException(
-          "%s:%d: not valid TOML; add quotes: %.60s = \"%.60s\""
-              .formatted(name, line, bare.group(1), bare.group(2)),
-          e);
-    }
-    return new UsageException(
-        "%s:%d: not valid TOML (%s): %.100s".formatted(name, line, e.getOriginalMessage(), shown),
-        e);
+    return new UsageException("%s:%d: not valid TOML%s".formatted(name, line, why));
   }
 
   private static String resource(String name) {

@@ -29,19 +29,19 @@ public final class TypedSecrets {
   private static final String WORDS =
       "(?:" + GAP + "(?:\"[^\"]*+\"|'[^']*+'|[^\\s;|&\"'])++){0,20}?" + GAP;
 
-  private static final String MYSQL = "\\b(?:mysql|mariadb)[\\w-]*+";
+  /**
+   * A client of MySQL. A user, host, service or folder is often called so too, but any program can
+   * start the client, so the word counts wherever it is not known to be such a name.
+   */
+  private static final String MYSQL =
+      "(?<!(?:\\s-u|--user|--unit|--name|\\bssh|systemctl [a-z-]{1,20}) )"
+          + "(?<![\\w@-]|/(?:lib|log|run|etc)/)(?:mysql|mariadb)(?!-\\d)[\\w-]*+";
 
   /** The ways in which the stores' own tools and statements take a password. */
   private static final Pattern OPTION =
       Pattern.compile(
           Stream.of(
-                  // A user, a host or a service is often called mysql too. It is the client where a
-                  // program stands, or where the client's other options follow.
-                  "(?:^|[\\n;|&('\"]|\\bsudo) *+[\\w/.-]{0,80}?(?<![\\w-])"
-                      + MYSQL
-                      + WORDS
-                      + "-p(?!=)",
-                  MYSQL + "(?=" + WORDS + "(?:-[uhe]|--user))" + WORDS + "-p(?!=|[\\d.:]++(?!\\w))",
+                  MYSQL + WORDS + "-p(?!=|[\\d.]++:\\d)",
                   "(?:\\bmongo(?:sh|dump|restore|export|import|stat|top)"
                       + WORDS
                       + "|\\bsshpass +)-p +",

@@ -9,6 +9,7 @@ import io.ledgerwatch.report.Masking;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -27,6 +28,10 @@ class TypedSecretsTest {
         "mysql -uroot \\\n  -pOther2",
         "mysqladmin shutdown -pOther2",
         "true; /usr/bin/mysql -p12345",
+        "docker exec db mysql -pOther2 bank",
+        "docker exec -i mysql mysql -p12345 bank",
+        "ssh db timeout 9 /usr/bin/mariadb-admin -pOther2 shutdown",
+        "kubectl exec db-0 -- mysqladmin shutdown -pOther2",
         "docker exec db mysql -e \"STOP REPLICA; DO 1\" -uroot -pOther2",
         "sql \"CHANGE MASTER TO MASTER_PASSWORD = 'Other2'\"",
         "python3 tell.py --password Other2",
@@ -46,6 +51,8 @@ class TypedSecretsTest {
       strings = {
         "mysql -u me -p\"$PW\" -P3306 -e stop; mkdir -pv x",
         "ssh mysql-1 -p2222 reboot",
+        "ssh mysql -p2222 reboot; ssh me@mariadb -p2222 reboot",
+        "cp /var/lib/mysql /backup -pR; journalctl -u mysql -perr",
         "runuser -u mysql -- ls; sudo -u mysql cp -pR a b",
         "kubectl patch pod mysql -p={}",
         "mongosh $1 -p \"$PW\" --port 1",
@@ -94,5 +101,20 @@ class TypedSecretsTest {
   private static Plan withHook(String command) {
     String toml = "store.kind = 'postgresql'\nhooks.on_violation = '''%s'''".formatted(command);
     return PlanFile.of("plan", toml).pastPlan();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "token_file = Other2 | add quotes",
+        "token_file = \u201cOther2\u201d | curly quotes",
+        "authority = 'Other2' | Duplicate key"
+      })
+  void itsErrorIsStillTheTrueOne(String line, String error) {
+    assertThatThrownBy(() -> PlanFile.of("plan", "authority = 'a'\n" + line).plan())
+        .hasMessageContaining(error)
+        .hasMessageNotContaining("Other2");
   }
 }

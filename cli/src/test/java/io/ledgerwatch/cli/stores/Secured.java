@@ -85,9 +85,24 @@ final class Secured {
                 "--set",
                 "store.options.password_file=" + dir + "/password")
             .expect(0);
-    shown += Program.ledgerwatch(dir, LOGIN, "run", "plan.toml", "--out", "runs/passed").expect(0);
+    shown +=
+        Program.ledgerwatch(
+                dir,
+                LOGIN,
+                "run",
+                "plan.toml",
+                "--out=runs/passed",
+                "--set=store.commands.blurt=echo blurted; cat key.pem cert.pem",
+                "--set=faults=[{at = '1s', action = 'blurt', target = 'member-1'}]")
+            .expect(0);
+    assertThat(dir.resolve("runs/passed/logs/member-1.log")).content().contains("blurted");
 
-    String[] secrets = {USER, PASSWORD, Files.readAllLines(dir.resolve("key.pem")).get(1)};
+    String[] secrets = {
+      USER,
+      PASSWORD,
+      Files.readAllLines(dir.resolve("key.pem")).get(1),
+      Files.readAllLines(dir.resolve("cert.pem")).get(1)
+    };
     assertThat(shown).doesNotContain(secrets);
     try (Stream<Path> files = Files.walk(dir.resolve("runs"))) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
