@@ -41,7 +41,7 @@ public record Arrival(RunFolder folder, Path latest) {
 
   /** When a folder first waited for a run. Those of releases up to 0.4.0 do not say. */
   static Optional<Instant> timeOf(RunFolder folder) {
-    return RunFolder.read(folder.arrived()).map(Instant::parse);
+    return RunFolder.read(folder.arrived(), Instant::parse);
   }
 
   /** Gives what is left of the time to wait, which a restart does not renew. */

@@ -41,6 +41,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Builds one run's report from the folders of whichever hosts survived, with no node running. */
 public final class Collector {
@@ -180,14 +181,13 @@ public final class Collector {
   }
 
   private static Plan samePlan(List<RunFolder> folders) {
-
     Set<List<String>> plans = new HashSet<>();
     for (RunFolder folder : folders) {
       String text =
-          RunFolder.read(folder.plan())
+          RunFolder.read(folder.plan(), toml -> toml)
               .orElseThrow(() -> new UsageException(folder.root() + " is not the folder of a run"));
-      if (RunFolder.read(folder.wiring())
-          .filter(json -> !json.contains("\"followers\""))
+      if (RunFolder.read(folder.wiring(), json -> Json.MAPPER.readValue(json, ObjectNode.class))
+          .filter(wiring -> wiring.findValue("followers") == null)
           .isPresent()) {
         throw new UsageException(
             folder.root()

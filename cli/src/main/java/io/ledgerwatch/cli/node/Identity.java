@@ -36,8 +36,7 @@ public record Identity(String run, String plan) {
 
   /** A folder has none if no node has run in it, or if it is of release 0.2.0. */
   public static Optional<Identity> read(RunFolder folder) {
-    return RunFolder.read(folder.identity())
-        .map(json -> Json.MAPPER.readValue(json, Identity.class));
+    return RunFolder.read(folder.identity(), json -> Json.MAPPER.readValue(json, Identity.class));
   }
 
   public void write(RunFolder folder) throws IOException {

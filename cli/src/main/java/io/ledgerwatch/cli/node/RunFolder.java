@@ -1,15 +1,19 @@
 package io.ledgerwatch.cli.node;
 
 import io.ledgerwatch.api.kit.AtomicFile;
+import io.ledgerwatch.cli.plan.UsageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
 
 /**
  * The files of a run. Those under {@code state} are for its own processes, not for users. A path
@@ -232,6 +236,15 @@ public record RunFolder(Path root, Path way) {
       return Optional.empty();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The same, parsed. If it is damaged, a {@link UsageException} names it. */
+  public static <T> Optional<T> read(Path file, Function<String, T> parser) {
+    try {
+      return read(file).map(parser);
+    } catch (JacksonException | DateTimeParseException | UncheckedIOException e) {
+      throw new UsageException(file + " is damaged, or cannot be read", e);
     }
   }
 }

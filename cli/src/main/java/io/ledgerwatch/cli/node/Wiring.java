@@ -80,9 +80,7 @@ public record Wiring(
   }
 
   public static Wiring read(RunFolder folder) {
-    String json =
-        RunFolder.read(folder.wiring())
-            .orElseThrow(() -> new UsageException(folder.root() + " is not the folder of a run"));
-    return STORED.readValue(json, Wiring.class);
+    return RunFolder.read(folder.wiring(), json -> STORED.readValue(json, Wiring.class))
+        .orElseThrow(() -> new UsageException(folder.root() + " is not the folder of a run"));
   }
 }
