@@ -12,7 +12,7 @@ These were weighed by reading; only the last was built.
 
 ## Which role
 
-The manual's login may not make roles, and to ask for `CREATEROLE` would give it more power than it takes away. So a login that owns nothing of the user's, by `pg_shdepend`, is the role itself. It keeps `REPLICATION`, with which it could drop an idle slot, and no grant separates the two. That one right is [guarded by the names in the setup's code](bugs/postgresql-setup-drops-a-slot.md).
+The manual's login may not make roles, and to ask for `CREATEROLE` would give it more power than it takes away. At first a login that owned nothing of the user's was the role itself. But it keeps `REPLICATION`, and [could drop a slot](bugs/postgresql-setup-drops-a-slot.md). So an administrator now makes one role, with a fixed name, for all of its runs.
 
 ## What no role prevents
 
@@ -20,7 +20,7 @@ Nobody can be denied what `PUBLIC` has, and every function is executable by `PUB
 
 ## Checks
 
-They stay with the login, in a read-only transaction that is rolled back, in which the server refuses writes and `setval`. Under another role, row security and the statistics views would silently show a check fewer rows, and a check that finds no row passes. One that could act on the server is [refused](bugs/postgresql-checks-had-every-right.md).
+Under another role, row security and the server's views would silently show a check fewer rows, and a check that finds no row passes. So one that provably only reads stays with the login, and [only the others](bugs/postgresql-checks-had-every-right.md) run as the role.
 
 ## Repeats at repeatable read
 

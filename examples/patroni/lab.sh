@@ -86,5 +86,6 @@ until ssh 192.0.2.1 sh -s ready <"$(dirname "$0")/host.sh" >/dev/null 2>&1; do
   sleep 1
 done
 psql -Xq 'host=192.0.2.1,192.0.2.2,192.0.2.3 user=postgres target_session_attrs=primary' \
-  -c 'CREATE ROLE ledgerwatch LOGIN REPLICATION; GRANT CREATE ON DATABASE postgres TO ledgerwatch'
+  -c 'CREATE ROLE ledgerwatch LOGIN REPLICATION; CREATE ROLE ledgerwatch_ledger ROLE ledgerwatch' \
+  -c 'GRANT CREATE ON DATABASE postgres TO ledgerwatch, ledgerwatch_ledger'
 "$@"

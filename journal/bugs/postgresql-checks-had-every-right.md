@@ -4,10 +4,17 @@
 
 **Cause.** A read-only transaction stops only writes to tables.
 
-**Fix.** A check is refused if it calls a function on slots or sessions, also through functions and views. So is a superuser's that calls a volatile native function which the server keeps from `pg_monitor`. A name that is built at run time is not seen.
+**Fix.** The server's own parse trees say which functions a check calls, also in views, policies, operators and casts. If all are native and not volatile, it can change nothing, and runs as the login. Any other check runs inside a `SECURITY DEFINER` function of the ledger's role.
+A cursor runs with the rights of whoever fetches from it, so that function fetches the rows itself.
 
-The first fix ran a superuser's checks as a role with `BYPASSRLS`, `pg_read_all_data` and `pg_monitor`. A model tester of it showed that `information_schema` hides constraints from that role, which failed a sound run and could pass a bad one. It also had no user mappings. That role is gone.
+**What failed.**
 
-**Test.** Four in `OwnChecksTest`.
+| attempt | why |
+|---|---|
+| All of a superuser's checks as a role with `BYPASSRLS`, `pg_read_all_data` and `pg_monitor` | A model tester showed that `information_schema` hides constraints from that role, which failed a sound run and could pass a bad one. It also had no user mappings. Plain checks now keep the login, and a confined one fails if it would be shown less. |
+| A list of bad functions, looked for in the text and in what that names | A name that was built at run time got past it. |
+| A try as the role, and then the answer as the login (not built) | The role sees no other session's state, so a check that ends idle sessions passes its try. |
 
-**Cost.** A superuser must grant restricted functions to `pg_monitor`.
+**Test.** `OwnChecksTest`, from `theServerKeepsACheckFromActing` on.
+
+**Cost.** A check that is not plain needs the role, and a superuser must grant restricted functions to `pg_monitor`. Each check is run for up to a second before the load. A view that its owner replaces in mid-run is not looked at again.

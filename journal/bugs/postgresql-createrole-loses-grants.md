@@ -4,8 +4,8 @@
 
 **Cause.** Such a login always made a role, and cannot pass on what it holds without the grant option.
 
-**Fix.** A login that owns nothing of the user's is its own role, with or without `CREATEROLE`. Changes to roles can be rolled back, so a setup or transfer fails if its locks show one. That also stops a setup from changing its login's password, which release 18 allowed. A login that does need a role is told how to make it beforehand.
+**Fix.** At first a login that owned nothing of the user's became its own role. That let a setup [drop a slot](postgresql-setup-drops-a-slot.md), which is worse. Such a login now uses `ledgerwatch_ledger` if it has it, and the refusal says to grant that role what is needed.
 
-**Test.** `LedgerRoleTest.aLoginThatMayMakeRolesAndOwnsNothingKeepsItsGrantsAndChangesNoRole`, `Release18Test.aSetupLeavesItsLoginsPasswordAlone`.
+**Test.** `LedgerRoleTest.aLoginThatMayMakeRolesUsesTheStandingOneWithItsGrantsAndChangesNoRole`, `Release18Test.aSetupLeavesItsLoginsPasswordAlone`.
 
-**Cost.** With such a login, each transfer of a setup reads `pg_locks`.
+**Cost.** An upgrade step.

@@ -4,8 +4,11 @@
 
 **Cause.** The usual login needs `REPLICATION`, and cannot put it aside. Only the setup's own text was searched for slots.
 
-**Fix.** `NamedCode` follows the text through every function and view that it names. If that reaches a function which changes slots, the setup needs a role of its own. A name that is built at run time is not seen. Only to demand the role of everyone would close that, and it would refuse every setup that follows the manual.
+**Fix.** A setup never runs as the login. One that cannot make roles needs the role `ledgerwatch_ledger`, and the server then refuses the call, however it is spelled.
 
-**Test.** `ReplicationRightTest`.
+**What failed.** The first fix followed the setup's text through the functions and views that it named, and looked for nine names. A name that was built at run time got past it. To ask for the role only where others have a slot was weighed, but a setup can also make a slot, which fills the disk.
+There is no way without a second role: the slot functions ask only whether the current user has `REPLICATION`, and a plain login can become no other user.
 
-**Cost.** None that shows.
+**Test.** `ReplicationRightTest`, `LedgerRoleTest`, `CarelessPostgresIT`.
+
+**Cost.** The login of 0.4.0's manual runs no setup until a superuser has made that role, and what was granted to the login must be granted to the role.

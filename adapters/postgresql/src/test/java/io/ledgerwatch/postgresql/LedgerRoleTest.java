@@ -32,6 +32,8 @@ class LedgerRoleTest extends OnASharedServer {
   private static final String SUPERUSER = "admin";
   private static final String PLAIN = "postgres";
 
+  private static final String STANDING = "ledgerwatch_ledger";
+
   private static final String THEIRS =
       """
       SET synchronous_commit = off;
@@ -217,8 +219,8 @@ class LedgerRoleTest extends OnASharedServer {
   }
 
   @Test
-  void aLoginThatMayMakeRolesAndOwnsNothingKeepsItsGrantsAndChangesNoRole() throws Exception {
-    server.execute("ALTER ROLE postgres CREATEROLE; GRANT SELECT ON parts TO postgres");
+  void aLoginThatMayMakeRolesUsesTheStandingOneWithItsGrantsAndChangesNoRole() throws Exception {
+    server.execute("ALTER ROLE postgres CREATEROLE; GRANT SELECT ON parts TO " + STANDING);
     try {
       String setup =
           TABLE
@@ -231,7 +233,7 @@ class LedgerRoleTest extends OnASharedServer {
       ADAPTER.release(settings);
       StoreSettings careless = settings(PLAIN, Style.RELATIVE, TABLE + "CREATE ROLE app");
       assertThatThrownBy(() -> ADAPTER.claim(careless, NEEDS))
-          .hasMessageContaining("it changes a role");
+          .hasMessageContaining("permission denied to create role");
     } finally {
       server.execute("ALTER ROLE postgres NOCREATEROLE;" + THEIRS);
     }
@@ -261,55 +263,46 @@ class LedgerRoleTest extends OnASharedServer {
   @Test
   void aLoginThatMayMakeRolesMakesOne() throws Exception {
     server.execute("ALTER ROLE postgres CREATEROLE; ALTER TYPE mood OWNER TO postgres");
+    server.execute("REVOKE " + STANDING + " FROM postgres");
     try {
       paysAndCannotAlterMood();
     } finally {
-      server.execute("ALTER ROLE postgres NOCREATEROLE");
+      server.execute("ALTER ROLE postgres NOCREATEROLE; GRANT " + STANDING + " TO postgres");
     }
   }
 
   @Test
-  void aLoginThatOwnsMoreIsToldWhichRoleToAskFor() throws Exception {
-    server.execute("ALTER TYPE mood OWNER TO postgres");
+  void aLoginWithNoSecondRoleIsToldWhichToAskFor() throws Exception {
+    server.execute("DROP OWNED BY %s; DROP ROLE %1$s".formatted(STANDING));
     StoreSettings settings = settings(PLAIN, Style.RELATIVE, TABLE);
-    String role = SharedServer.runName(settings);
     String remedy =
-        "CREATE ROLE %s ROLE postgres; GRANT CREATE ON DATABASE \"postgres\" TO %1$s"
-            .formatted(role);
-    assertThatThrownBy(() -> ADAPTER.claim(settings, NEEDS))
-        .hasMessageContainingAll("postgres owns the type public.mood", remedy);
+        "CREATE ROLE %s; GRANT %1$s TO postgres; GRANT CREATE ON DATABASE \"postgres\" TO %1$s"
+            .formatted(STANDING);
 
-    server.execute(remedy);
+    assertThatThrownBy(() -> ADAPTER.claim(settings, NEEDS))
+        .hasMessageContainingAll("postgres may drop any replication slot", remedy);
+    server.execute(remedy + "; ALTER TYPE mood OWNER TO postgres");
     paysAndCannotAlterMood();
-    server.execute("REVOKE CREATE ON DATABASE postgres FROM %s; DROP ROLE %1$s".formatted(role));
   }
 
   @ParameterizedTest
   @CsvSource({
-    "UPDATE ON invoice, '', may set the sequence public.invoice",
-    "pg_write_server_files, '', is a member of pg_write_server_files",
-    "pg_monitor, SELECT pg_drop_replication_slot('theirs'), may drop any replication slot"
+    "GRANT UPDATE ON invoice TO %s, may set the sequence public.invoice",
+    "GRANT pg_write_server_files TO %s, is a member of pg_write_server_files",
+    "ALTER ROLE %s REPLICATION, may drop any replication slot",
+    "ALTER ROLE %s CREATEROLE, may make roles",
+    "ALTER TYPE mood OWNER TO %s, owns the type public.mood",
+    "ALTER SCHEMA public OWNER TO %s, owns the schema public"
   })
-  void soIsOneWithARightThatNoRollbackUndoes(String right, String statement, String message)
-      throws Exception {
-    StoreSettings settings = settings(PLAIN, Style.RELATIVE, TABLE + statement);
-    server.execute("GRANT " + right + " TO postgres");
+  void aStandingRoleThatCouldDoHarmIsRefused(String grant, String message) throws Exception {
+    StoreSettings settings = settings(PLAIN, Style.RELATIVE, TABLE);
+    server.execute(grant.formatted(STANDING));
     try {
       assertThatThrownBy(() -> ADAPTER.claim(settings, NEEDS)).hasMessageContaining(message);
     } finally {
-      server.execute("REVOKE " + right + " FROM postgres;" + THEIRS);
-    }
-  }
-
-  @Test
-  void soIsOneThatOwnsTheSchemaOfOthersTables() throws Exception {
-    StoreSettings settings = settings(PLAIN, Style.RELATIVE, TABLE);
-    server.execute("ALTER SCHEMA public OWNER TO postgres");
-    try {
-      assertThatThrownBy(() -> ADAPTER.claim(settings, NEEDS))
-          .hasMessageContaining("owns the schema public");
-    } finally {
-      server.execute(THEIRS);
+      server.execute(
+          "REVOKE pg_write_server_files FROM %s; ALTER ROLE %1$s NOREPLICATION NOCREATEROLE;%s"
+              .formatted(STANDING, THEIRS));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.ledgerwatch.postgresql;
 
+import java.io.IOException;
 import static io.ledgerwatch.postgresql.Bank.soon;
 import static io.ledgerwatch.postgresql.TestCluster.ADAPTER;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -28,6 +29,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A plan's checks, as a real server takes them. */
 class OwnChecksTest extends OnASharedServer {
+  private static final String SLOTS =
+      "SELECT slot_name FROM pg_replication_slots WHERE slot_name ~ 'theirs'";
+
   private static StoreSettings settings;
   private static Store store;
 
@@ -56,6 +60,10 @@ class OwnChecksTest extends OnASharedServer {
 
   private static CheckRows rows(String copy, String text) {
     ADAPTER.prepareCheck(settings, query(text));
+    return rowsOfPrepared(copy, text);
+  }
+
+  private static CheckRows rowsOfPrepared(String copy, String text) {
     try (Snapshot snapshot = snapshot(copy)) {
       CheckRows rows = snapshot.check(query(text)).join();
       assertThat(snapshot.read(new long[] {1}).join().values().get(0)).asString().isEqualTo("100");
@@ -86,7 +94,7 @@ class OwnChecksTest extends OnASharedServer {
         "delete from account | DELETE",
         "with x as (delete from account returning id) table x | read-only",
         "select id from account for update | read-only",
-        "select pg_drop_replication_slot('theirs') | could call pg_drop_replication_slot",
+        "select pg_drop_replication_slot('theirs') | to use replication slots",
         "select id from account where id = $1 | no parameter $1",
         "select id from account where id = 'x' | invalid input"
       })
@@ -98,34 +106,96 @@ class OwnChecksTest extends OnASharedServer {
         .containsExactly(List.of("50"));
   }
 
-  @Test
-  void oneThatCouldEndSessionsThroughAViewIsRefused() throws Exception {
+  /** The function acts only once the check is prepared, and builds the call as it runs. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "postgres | SELECT pg_drop_replication_slot('theirs')",
+        "postgres | SELECT pg_create_physical_replication_slot('theirs_too')",
+        "postgres | RESET ROLE; SELECT pg_drop_replication_slot('theirs')",
+        "postgres | SELECT pg_terminate_backend(pg_backend_pid())",
+        "admin | SELECT pg_drop_replication_slot('theirs')",
+        "admin | SET SESSION AUTHORIZATION admin; SELECT pg_stat_reset()",
+        "admin | SELECT pg_reload_conf()"
+      })
+  void theServerKeepsACheckFromActing(String login, String statement) throws Exception {
+    server.execute(
+        "SELECT pg_create_physical_replication_slot('theirs') WHERE NOT EXISTS (" + SLOTS + ")");
     server.execute(
         """
-        CREATE FUNCTION evict(pid int) RETURNS boolean RETURN pg_terminate_backend(pid);
-        CREATE VIEW "Idle ones" AS SELECT evict(0); GRANT SELECT ON "Idle ones" TO PUBLIC""");
-
-    assertThatThrownBy(() -> ADAPTER.prepareCheck(settings, query("table \"Idle ones\"")))
-        .hasMessageContaining("could call pg_terminate_backend");
+        DROP SCHEMA IF EXISTS dba CASCADE; CREATE SCHEMA dba CREATE TABLE chore (sql text);
+        CREATE FUNCTION dba.tidy(sql text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; RETURN 1; END';
+        CREATE FUNCTION dba.look(sql text) RETURNS int STABLE RETURN dba.tidy(sql);
+        CREATE VIEW dba.done AS SELECT dba.look(sql) FROM dba.chore;
+        CREATE VIEW dba.report AS TABLE dba.done;
+        GRANT USAGE ON SCHEMA dba TO PUBLIC; GRANT SELECT ON dba.report TO PUBLIC""");
+    StoreSettings own = as(login, "acting");
+    CheckQuery report = query("table dba.report");
+    ADAPTER.claim(own, TestCluster.NEEDS);
+    try (Store theirs = ADAPTER.open(own)) {
+      ADAPTER.prepareCheck(own, report);
+      server.column("INSERT INTO dba.chore VALUES (?) RETURNING 1", statement);
+      try (Snapshot snapshot = theirs.snapshots().orElseThrow().open("primary").join()) {
+        assertThatThrownBy(snapshot.check(report)::join)
+            .hasMessageFindingMatch("must be|permission denied|cannot set");
+      }
+    } finally {
+      ADAPTER.remove(own);
+    }
+    assertThat(server.column(SLOTS)).containsExactly("theirs");
+    assertThat(server.column("SELECT 1 FROM pg_namespace WHERE nspname = 'acting'")).isEmpty();
   }
 
   @Test
-  void aWordThatOnlyLooksLikeSuchAFunctionIsNot() throws Exception {
+  void aConfinedCheckGivesTheSameRowsAsAPlainOne() {
+    String text =
+        """
+        select id, true as a, null as a, '' as "it's", E'a,"b"")\\\\\\\\ (\\n' as s, array['x y', null],
+          row(1, 'a b'), 'null'::json, date '2020-01-02' from account where %s order by id desc""";
+
+    assertThat(rows("primary", text.formatted("random() < 2")))
+        .isEqualTo(rows("primary", text.formatted("true")));
+    assertThat(rows("primary", text.formatted("random() > 2")).rows()).isEmpty();
+  }
+
+  @Test
+  void aConfinedCheckIsNeverShownLessThanItsLoginWithoutAWord() throws Exception {
     server.execute(
         """
-        CREATE FUNCTION cancel(pid int) RETURNS boolean RETURN pg_cancel_backend(pid);
-        CREATE SCHEMA dba; CREATE FUNCTION dba.length(pid int) RETURNS boolean RETURN cancel(pid)""");
+        CREATE TABLE tenant AS SELECT 1; ALTER TABLE tenant ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY own ON tenant TO postgres USING (true); GRANT SELECT ON tenant TO PUBLIC""");
 
-    assertThat(rows("primary", "select length('cancel')").rows()).containsExactly(List.of("6"));
-    assertThatThrownBy(() -> ADAPTER.prepareCheck(settings, query("select dba.length(0)")))
-        .hasMessageContaining("could call pg_cancel_backend");
+    for (String from : List.of("tenant", "information_schema.constraint_column_usage")) {
+      assertThat(rows("primary", "select 1 from " + from).rows()).isNotEmpty();
+      assertThatThrownBy(() -> rows("primary", "select random() from " + from))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContainingAll(from, "as it calls random");
+    }
+  }
+
+  @Test
+  void aLoginWithNoSecondRoleRunsPlainChecksAndIsToldWhatOthersNeed() throws Exception {
+    server.execute("REVOKE ledgerwatch_ledger FROM postgres");
+    try {
+      assertThat(rows("primary", "select count(balance) from account").rows())
+          .containsExactly(List.of("50"));
+      assertThatThrownBy(() -> ADAPTER.prepareCheck(settings, query("select 2 * random()")))
+          .hasMessageContaining("GRANT ledgerwatch_ledger TO postgres");
+    } finally {
+      server.execute("GRANT ledgerwatch_ledger TO postgres");
+    }
+  }
+
+  private static StoreSettings as(String login, String schema) throws IOException {
+    String user = Files.writeString(dir.resolve(login), login).toString();
+    return server.settings(schema).withOptions(Map.of("user_file", user));
   }
 
   @Test
   void aSuperusersCheckSeesEverythingAndMayOnlyRead() throws Exception {
     server.execute("CREATE TABLE hidden AS SELECT 1; ALTER TABLE hidden ENABLE ROW LEVEL SECURITY");
-    String user = Files.writeString(dir.resolve("user"), "admin").toString();
-    StoreSettings admins = server.settings("admins").withOptions(Map.of("user_file", user));
+    StoreSettings admins = as("admin", "admins");
     CheckQuery reads =
         query(
             "select count(*), exists (select from pg_stat_replication where state > '') from hidden");
@@ -136,15 +206,16 @@ class OwnChecksTest extends OnASharedServer {
       assertThat(total.join().accounts()).isZero();
     }
 
-    ADAPTER.prepareCheck(admins, reads);
+    CheckQuery keys =
+        query("select 1 from information_schema.constraint_column_usage where table_schema = 'admins'");
+    CheckQuery confined = query(reads.text() + " where random() < 2");
+    List.of(reads, keys, confined).forEach(check -> ADAPTER.prepareCheck(admins, check));
     assertThatThrownBy(() -> ADAPTER.prepareCheck(admins, resets))
-        .hasMessageContainingAll("could call pg_stat_reset", "TO pg_monitor");
+        .hasMessageContainingAll("denied for function pg_stat_reset", "TO pg_monitor");
     try (Store theirs = ADAPTER.open(admins);
         Snapshot snapshot = theirs.snapshots().orElseThrow().open("primary").join()) {
       assertThat(snapshot.check(reads).join().rows()).containsExactly(List.of("1", "t"));
-      CheckQuery keys =
-          query(
-              "select 1 from information_schema.constraint_column_usage where table_schema = 'admins'");
+      assertThat(snapshot.check(confined).join().rows()).containsExactly(List.of("1", "t"));
       assertThat(snapshot.check(keys).join().rows()).isNotEmpty();
     }
     ADAPTER.remove(admins);
@@ -189,8 +260,9 @@ class OwnChecksTest extends OnASharedServer {
     assertThatThrownBy(() -> rows("primary", "select 1 / 0"))
         .hasCauseInstanceOf(StoreException.class)
         .hasMessageContaining("division by zero");
+    CheckQuery slow = new CheckQuery("c", "select pg_sleep(100)", Duration.ofMillis(200));
+    ADAPTER.prepareCheck(settings, slow);
     try (Snapshot snapshot = snapshot("primary")) {
-      CheckQuery slow = new CheckQuery("c", "select pg_sleep(100)", Duration.ofMillis(200));
       assertThatThrownBy(snapshot.check(slow)::join).hasMessageContaining("statement timeout");
     }
   }
@@ -198,21 +270,25 @@ class OwnChecksTest extends OnASharedServer {
   @Test
   void aSlowOneOnAStandbyHoldsUpNoReplayAndEndsWhenItIsCancelled() throws Exception {
     String sleeping = "select 1 from pg_stat_activity where wait_event = 'PgSleep'";
-    soon().ignoreExceptions().until(() -> rows("replica-1", sleeping).rows().isEmpty());
+    String late = "select id, pg_sleep(5.5) from account where balance = 6";
+    for (String text : List.of("select pg_sleep(200)", late, sleeping)) {
+      ADAPTER.prepareCheck(settings, query(text));
+    }
+    soon().ignoreExceptions().until(() -> rowsOfPrepared("replica-1", sleeping).rows().isEmpty());
     try (Snapshot snapshot = snapshot("replica-1")) {
       CompletableFuture<CheckRows> slow = snapshot.check(query("select pg_sleep(200)"));
-      soon().until(() -> rows("replica-1", sleeping).rows().size() == 1);
+      soon().until(() -> rowsOfPrepared("replica-1", sleeping).rows().size() == 1);
       server.execute("UPDATE \"Own checks\".account SET balance = 5 WHERE id = 9");
       server.execute("VACUUM \"Own checks\".account");
       server.execute("UPDATE \"Own checks\".account SET balance = 6 WHERE id = 9");
 
       // It outlasts the silence after which any other read is given up.
       assertThat(
-              rows("replica-1", "select id, pg_sleep(5.5) from account where balance = 6").rows())
+              rowsOfPrepared("replica-1", late).rows())
           .hasSize(1);
       assertThat(slow).isNotDone();
       snapshot.cancel();
-      soon().until(() -> rows("replica-1", sleeping).rows().isEmpty());
+      soon().until(() -> rowsOfPrepared("replica-1", sleeping).rows().isEmpty());
     }
   }
 }

@@ -212,7 +212,7 @@ class OwnLedgerTest extends OnASharedServer {
         \\.
         ANALYZE side.rates -- no last semicolon"""
             .formatted(TABLE + function(""));
-    server.execute("GRANT CREATE ON SCHEMA public TO postgres");
+    server.execute("GRANT CREATE ON SCHEMA public TO ledgerwatch_ledger");
     List<String> before = server.column(EVERYTHING);
     StoreSettings settings = custom("dumped", "\uFEFF" + dump.replace("\n", "\r\n"));
 
@@ -277,7 +277,7 @@ class OwnLedgerTest extends OnASharedServer {
   @MethodSource("badSetups")
   void aBadSetupIsRefusedAndLeavesNothing(String setup, String message) throws Exception {
     server.execute(
-        "CREATE TABLE IF NOT EXISTS public.precious AS SELECT 1 AS n; GRANT ALL ON public.precious TO postgres");
+        "CREATE TABLE IF NOT EXISTS public.precious AS SELECT 1 AS n; GRANT ALL ON public.precious TO ledgerwatch_ledger");
     List<String> before = server.column(EVERYTHING);
     StoreSettings settings = custom("bad", setup);
 

@@ -32,9 +32,6 @@ class ReplicationRightTest extends OnASharedServer {
   }
 
   @Test
-  @KnownIssue(
-      value = "only the names in a setup keep it from using REPLICATION",
-      failsWith = "the slots]\\s+Expecting \\w+:\\s+\\[]")
   void norDoesOneThatBuildsTheFunctionsName() throws Exception {
     server.execute("SELECT pg_create_physical_replication_slot('others')");
     String setup =

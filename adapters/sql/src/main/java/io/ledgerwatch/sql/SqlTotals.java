@@ -35,7 +35,7 @@ public final class SqlTotals {
         .toList();
   }
 
-  private static String query(Dialect dialect) {
+  public static String query(Dialect dialect) {
     return "SELECT count(*), sum(%s), (SELECT %s FROM %s WHERE %s = 0) FROM %s"
         .formatted(
             dialect.quotedColumn(SqlTable.ACCOUNT),

@@ -18,6 +18,10 @@ import org.junit.jupiter.api.io.TempDir;
 class CarelessPostgresIT {
   private static final String SETUP = "store.options.setup=bank.sql";
 
+  /** The first runs as the login, and the second as the ledger's role. */
+  private static final String CHECKS =
+      "checks=[{name='a', query='select from bill where n < 0'}, {name='b', query='select from bill where n < random()'}]";
+
   private static final String THEIRS =
       """
       CREATE TYPE state AS ENUM ('due', 'paid');
@@ -32,6 +36,7 @@ class CarelessPostgresIT {
       List.of(
           "ALTER TYPE state RENAME VALUE 'due' TO 'open'",
           "SELECT setval('bill_n_seq', 1000)",
+          "DO $$ BEGIN EXECUTE 'SELECT pg_create_physical' || '_replication_slot(''kept'')'; END $$",
           "REVOKE SELECT ON bill FROM tester",
           "CREATE TABLE more () INHERITS (bill)",
           "CREATE TABLE part (n int); ALTER TABLE archive ATTACH PARTITION part DEFAULT");
@@ -84,15 +89,15 @@ class CarelessPostgresIT {
     for (String statements : REFUSED) {
       Files.writeString(dir.resolve("bank.sql"), ACCOUNTS + statements);
       assertThat(visitor.doctor(2, SETUP))
-          .containsPattern("must be owner|permission denied|not the run's");
+          .containsPattern("must be (owner|superuser)|permission denied|not the run's");
     }
     assertUnchanged();
 
     Files.writeString(dir.resolve("bank.sql"), ACCOUNTS + TAKEN);
     Program.ledgerwatch(dir, Map.of(), "check", "plan.toml", "--set", SETUP).expect(0);
-    visitor.doctor(0, SETUP);
+    visitor.doctor(0, SETUP, CHECKS);
     assertUnchanged();
-    try (Program run = visitor.loadedRun(SETUP)) {
+    try (Program run = visitor.loadedRun(SETUP, CHECKS)) {
       await()
           .atMost(Duration.ofMinutes(1))
           .until(() -> cluster.log(0).contains("function charge()"));
@@ -100,7 +105,7 @@ class CarelessPostgresIT {
       run.expect(0);
     }
     assertUnchanged();
-    try (Program killed = visitor.loadedRun(SETUP)) {
+    try (Program killed = visitor.loadedRun(SETUP, CHECKS)) {
       killed.kill();
     }
     assertUnchanged();

@@ -66,7 +66,8 @@ final class SharedPostgres {
       start(server);
       sql(server, "CREATE ROLE tester LOGIN REPLICATION PASSWORD '" + password + "'");
       sql(server, "CREATE DATABASE shop");
-      sql(server, "GRANT CREATE ON DATABASE postgres, shop TO tester");
+      sql(server, "CREATE ROLE ledgerwatch_ledger; GRANT ledgerwatch_ledger TO tester");
+      sql(server, "GRANT CREATE ON DATABASE postgres, shop TO tester, ledgerwatch_ledger");
       for (String database : DATABASES) {
         sql(server, database, ORDERS);
       }

@@ -57,14 +57,6 @@ public record LedgerCalls(SchemaNames layout) {
           USING MESSAGE = 'the ledger writes to ' || stranger || ', which is not the run''s';
       END LOOP;""";
 
-  /** The same for roles, if the ledger's role may change any. */
-  private static final String ROLES_GUARD =
-      """
-      IF EXISTS (%s) THEN
-        RAISE insufficient_privilege USING MESSAGE = 'the ledger changes a role, which is not the run''s';
-      END IF;"""
-          .formatted(LedgerRole.CHANGED_ROLES);
-
   /** A deferred trigger would otherwise fire at the commit, outside the function. */
   private static final String BODY =
       """
@@ -112,9 +104,7 @@ public record LedgerCalls(SchemaNames layout) {
   /** The connection must have the ledger's role. */
   void afterSetup(Connection connection, NamedCode code) throws SQLException {
     Sql.execute(connection, "DROP FUNCTION " + name("setup") + "(text)");
-    String guard =
-        tablesGuard(connection, code)
-            + (Sql.text(connection, LedgerRole.MAY_MAKE_ROLES).isPresent() ? ROLES_GUARD : "");
+    String guard = tablesGuard(connection, code);
     String traits = "RETURNS boolean SET search_path = " + layout.searchPath();
     SqlTable table = SqlTable.ACCOUNT;
     String open =

@@ -1,5 +1,8 @@
 package io.ledgerwatch.postgresql.client;
 
+import java.util.Map;
+import java.util.List;
+import java.util.function.Function;
 import io.ledgerwatch.sql.Script;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
@@ -7,14 +10,16 @@ import java.sql.SQLException;
 import java.util.Optional;
 
 /**
- * The role that runs a user's setup and ledger, and owns what they make. It owns nothing else, so
- * the server refuses their changes to anything else, however those are spelled.
+ * The role that runs a user's setup, ledger and functions, and owns what they make. It owns nothing
+ * else, so the server refuses their changes to anything else, however those are spelled.
  *
- * <p>A login that owns nothing of the user's is that role itself, and so keeps what it was granted,
- * which it could not pass on. Any other needs a role with the name of the run's slot, and makes
- * that if it may.
+ * <p>The login cannot be that role: it needs REPLICATION, with which it may drop any slot. A login
+ * that may make roles makes one with the name of the run's slot. Any other needs {@link #STANDING}.
  */
-record LedgerRole(SchemaNames layout) {
+public record LedgerRole(SchemaNames layout) {
+  /** The one that an administrator makes, for all runs of a login. */
+  private static final String STANDING = "ledgerwatch_ledger";
+
   /**
    * Words on a right of a role by which the server would let it harm what is no run's. It may own
    * this database, or a schema, if nobody else has a table there.
@@ -25,7 +30,8 @@ record LedgerRole(SchemaNames layout) {
         runs AS (SELECT quote_ident(nspname) FROM pg_namespace WHERE oid = to_regnamespace(?)
           OR oid IN (SELECT pronamespace FROM pg_proc WHERE proname = 'write_rows'))
       SELECT 'is a superuser' FROM me WHERE rolsuper
-      UNION ALL SELECT 'may drop any replication slot' FROM me WHERE rolreplication AND ?
+      UNION ALL SELECT 'may drop any replication slot' FROM me WHERE rolreplication
+      UNION ALL SELECT 'may make roles' FROM me WHERE rolcreaterole
       UNION ALL SELECT format('is a member of %%I', r.rolname) FROM me, pg_roles r
         WHERE pg_has_role(me.oid, r.oid, 'USAGE') AND (r.rolsuper OR r.rolname
           IN ('pg_write_server_files', 'pg_execute_server_program', 'pg_signal_backend'))
@@ -47,112 +53,142 @@ record LedgerRole(SchemaNames layout) {
       LIMIT 1"""
           .formatted(Inventory.OF_ALL_RUNS);
 
-  /** A query that has a row once this transaction has made, altered or granted a role. */
-  static final String CHANGED_ROLES =
+  /** The database and {@code public}, as far as a role may make nothing there. */
+  private static final String CLOSED_PLACES =
       """
-      SELECT 1 FROM pg_locks, pg_roles WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'
-        AND rolname = current_user AND (relation IN ('pg_authid'::regclass, 'pg_auth_members'::regclass)
-          OR rolcreaterole AND relation IN ('pg_db_role_setting'::regclass, 'pg_shdescription'::regclass))""";
+      SELECT format('DATABASE %I', current_database())
+        WHERE NOT has_database_privilege(?, current_database(), 'CREATE')
+      UNION ALL SELECT 'SCHEMA public'
+        WHERE NOT has_schema_privilege(?, to_regnamespace('public'), 'CREATE')""";
 
-  static final String MAY_MAKE_ROLES =
-      "SELECT 1 FROM pg_roles WHERE rolname = current_user AND (rolsuper OR rolcreaterole)";
+  /** Any role may change its own password. */
+  private static final String CHANGED_ROLES =
+      """
+      SELECT 1 FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'
+        AND relation IN ('pg_authid'::regclass, 'pg_auth_members'::regclass)""";
+
+  /** Those by which an administrator makes the standing role for a login. */
+  public String statements(String login) {
+    return "CREATE ROLE %s; GRANT %1$s TO %s; GRANT CREATE ON DATABASE %s TO %1$s"
+        .formatted(STANDING, login, SchemaNames.quote(layout.database()));
+  }
+
+  /** The end of a sentence for a user whose code was denied something. */
+  String readsOnly() {
+    return "reads only what is granted to it. Unless your login may make roles, that role is " + STANDING;
+  }
 
   /**
-   * Takes a step as that role, in the open transaction. The run's schema must be there. A role that
-   * was made here may make schemas, and objects in {@code public}, during this step alone.
+   * Takes a step as that role, in the open transaction. The run's schema must be there. During this
+   * step the role may make schemas, and objects in {@code public}, if the login can grant that.
    */
-  void run(Connection connection, Script setup, NamedCode code, PostgresServer.Step step)
+  void run(
+      Connection connection,
+      Function<String, IllegalArgumentException> refusal,
+      PostgresServer.Step step)
       throws SQLException {
     String login = Sql.text(connection, "SELECT quote_ident(current_user)").orElseThrow();
-    if (!role().exists(connection)
-        && Sql.text(connection, MAY_MAKE_ROLES).isPresent()
-        && otherRight(connection, code, login).isPresent()) {
+    if (granted(connection).isEmpty()
+        && !ofRun().exists(connection)
+        && loginHas(connection, "rolsuper OR rolcreaterole")) {
       make(connection);
     }
-    String role = isGranted(connection) ? name() : login;
-    Optional<String> right = otherRight(connection, code, role);
+    String need = "it must run as a role that can change nothing of yours, and ";
+    Optional<String> granted = granted(connection);
+    if (granted.isEmpty()) {
+      throw refusal.apply(
+          need
+              + "%s may drop any replication slot. A superuser can make one: %s"
+                  .formatted(login, statements(login)));
+    }
+    String role = granted.get();
+    Optional<String> right =
+        Sql.text(connection, OTHER_RIGHT, role, SchemaNames.quote(layout.schema()));
     if (right.isPresent()) {
-      throw setup.refusal(
-          "it must run as a role that can change nothing of yours, and %s %s. A superuser can make one: %s"
-              .formatted(role, right.get(), statements(login)));
+      throw refusal.apply(need + role + " " + right.get());
     }
-    if (!role.equals(login)) {
-      onSchema(connection, "GRANT ALL ON %s TO " + role + " WITH GRANT OPTION");
-    }
-    boolean lent = role.equals(name()) && role().wasMadeHere(connection);
-    if (lent) {
-      onDatabase(connection, "GRANT CREATE ON %s TO " + role);
-    }
+    onSchema(connection, login, "GRANT ALL ON %s TO " + role + " WITH GRANT OPTION");
+    List<String> lent = Sql.list(connection, row -> row.getString(1), CLOSED_PLACES, role, role);
+    onEach(connection, lent, "GRANT CREATE ON %s TO " + role);
+    boolean made = new MadeRole(role).wasMadeHere(connection);
     Sql.execute(connection, "SET LOCAL ROLE " + role);
     step.on(connection);
-    if (!lent && Sql.text(connection, CHANGED_ROLES).isPresent()) {
-      throw setup.refusal("it changes a role, which is not the run's, so it was rolled back");
+    if (!made && Sql.text(connection, CHANGED_ROLES).isPresent()) {
+      throw refusal.apply("it changes a role, which is not the run's, so it was rolled back");
     }
     Sql.execute(connection, "SET LOCAL ROLE " + login);
-    if (lent) {
-      onDatabase(connection, "REVOKE CREATE ON %s FROM " + role);
-    }
+    onEach(connection, lent, "REVOKE CREATE ON %s FROM " + role);
   }
 
   /** Takes back what the role was given, and drops it if it was made here and owns nothing. */
   void drop(Connection connection) throws SQLException {
-    if (isGranted(connection)) {
-      onSchema(connection, "REVOKE ALL ON %s FROM " + name() + " CASCADE");
-      role().drop(connection);
+    String given =
+        """
+        SELECT DISTINCT defaclrole::regrole::text, pg_get_userbyid(grantee)
+        FROM pg_default_acl, aclexplode(defaclacl) WHERE defaclnamespace = to_regnamespace(?)
+          AND pg_get_userbyid(grantee) IN (?, ?) AND pg_has_role(defaclrole, 'USAGE')""";
+    for (Map.Entry<String, String> loginAndRole :
+        Sql.list(
+            connection,
+            row -> Map.entry(row.getString(1), row.getString(2)),
+            given,
+            SchemaNames.quote(layout.schema()),
+            layout.runName(),
+            STANDING)) {
+      onSchema(connection, loginAndRole.getKey(), "REVOKE ALL ON %s FROM " + loginAndRole.getValue() + " CASCADE");
     }
+    ofRun().drop(connection);
   }
 
-  private MadeRole role() {
-    return new MadeRole(name());
+  private MadeRole ofRun() {
+    return new MadeRole(layout.runName());
   }
 
-  /** Those by which a user makes it beforehand. */
-  String statements(String login) {
-    return "CREATE ROLE %s ROLE %s; GRANT CREATE ON DATABASE %s TO %1$s"
-        .formatted(name(), login, SchemaNames.quote(layout.database()));
-  }
-
-  /** A superuser's ledger may read any table, as its login could. */
+  /** A superuser's may read any row and any statistic, as its login could. */
   private void make(Connection connection) throws SQLException {
-    role().make(connection, "");
-    Sql.execute(connection, "GRANT " + name() + " TO CURRENT_USER");
-    String mayGrant = "SELECT 1 WHERE pg_has_role('pg_read_all_data', 'MEMBER WITH ADMIN OPTION')";
-    if (Sql.text(connection, mayGrant).isPresent()) {
-      Sql.execute(connection, "GRANT pg_read_all_data TO " + name());
+    ofRun().make(connection, loginHas(connection, "rolsuper") ? "BYPASSRLS" : "");
+    Sql.execute(connection, "GRANT " + layout.runName() + " TO CURRENT_USER");
+    String mayGrant = "SELECT 1 WHERE pg_has_role(?, 'MEMBER WITH ADMIN OPTION')";
+    for (String reader : List.of("pg_read_all_data", "pg_monitor")) {
+      if (Sql.text(connection, mayGrant, reader).isPresent()) {
+        Sql.execute(connection, "GRANT " + reader + " TO " + layout.runName());
+      }
     }
   }
 
-  /** A login cannot put its REPLICATION aside, so it runs no setup that could change a slot. */
-  private Optional<String> otherRight(Connection connection, NamedCode code, String role)
-      throws SQLException {
+  /** A superuser has every role, but the standing one would let its ledger read less. */
+  private Optional<String> granted(Connection connection) throws SQLException {
     return Sql.text(
         connection,
-        OTHER_RIGHT,
-        role,
-        SchemaNames.quote(layout.schema()),
-        code.callOnSlots().isPresent());
+        "SELECT rolname FROM pg_roles WHERE pg_has_role(oid, 'USAGE')"
+            + " AND (rolname = ? OR rolname = ? AND NOT ?) ORDER BY rolname",
+        layout.runName(),
+        STANDING,
+        loginHas(connection, "rolsuper"));
   }
 
-  /** On the run's schema, and on the tables that the login will make in it. */
-  private void onSchema(Connection connection, String change) throws SQLException {
+  private static boolean loginHas(Connection connection, String attributes) throws SQLException {
+    String has = "SELECT 1 FROM pg_roles WHERE rolname = current_user AND (%s)";
+    return Sql.text(connection, has.formatted(attributes)).isPresent();
+  }
+
+  /** On the run's schema, and on the tables that the login has made or will make in it. */
+  private void onSchema(Connection connection, String login, String change) throws SQLException {
     String schema = "SCHEMA " + SchemaNames.quote(layout.schema());
+    String tables =
+        "SELECT oid::regclass::text FROM pg_class WHERE relowner = to_regrole(?) AND"
+            + layout.inCatalog();
+    onEach(connection, Sql.list(connection, row -> row.getString(1), tables, login), change);
     Sql.execute(connection, change.formatted(schema));
     Sql.execute(
-        connection, "ALTER DEFAULT PRIVILEGES IN " + schema + " " + change.formatted("TABLES"));
+        connection, "ALTER DEFAULT PRIVILEGES FOR ROLE %s IN %s %s".formatted(login, schema, change.formatted("TABLES")));
   }
 
-  /** On the database and on {@code public}, as far as the login may, and that schema is there. */
-  private void onDatabase(Connection connection, String change) throws SQLException {
-    Sql.execute(connection, change.formatted("DATABASE " + SchemaNames.quote(layout.database())));
-    Sql.tries(connection, change.formatted("SCHEMA public"), state -> state.matches("3F000|42501"));
-  }
-
-  private boolean isGranted(Connection connection) throws SQLException {
-    return Sql.text(connection, "SELECT 1 WHERE pg_has_role(to_regrole(?), 'USAGE')", name())
-        .isPresent();
-  }
-
-  private String name() {
-    return layout.runName();
+  /** As far as the login may. */
+  private static void onEach(Connection connection, List<String> objects, String change)
+      throws SQLException {
+    for (String object : objects) {
+      Sql.tries(connection, change.formatted(object), PostgresSetup.DENIED::equals);
+    }
   }
 }

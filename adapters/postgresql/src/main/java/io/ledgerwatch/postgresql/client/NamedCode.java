@@ -14,8 +14,7 @@ import java.util.stream.Collectors;
 
 /**
  * The words of a user's SQL, and of each function and view that it names, directly or through
- * others. The server keeps no record of what a function's body uses. This is asked only about
- * rights that no grant can take from a role.
+ * others. The server keeps no record of what a function's body uses.
  *
  * @param called those that come before a parenthesis
  */
@@ -33,23 +32,6 @@ record NamedCode(Set<String> words, Set<String> called) {
       "SELECT concat_ws(' ', prosrc, proconfig, pg_get_function_sqlbody(oid)) FROM pg_proc WHERE oid = ?::oid";
 
   private record Code(long oid, String schema, String name, boolean isFunction) {}
-
-  /** They need only the attribute REPLICATION, and no rollback undoes them. */
-  private static final List<String> ON_SLOTS =
-      List.of(
-          "pg_drop_replication_slot",
-          "pg_replication_slot_advance",
-          "pg_logical_slot_get_changes",
-          "pg_logical_slot_get_binary_changes",
-          "pg_create_logical_replication_slot",
-          "pg_create_physical_replication_slot",
-          "pg_copy_logical_replication_slot",
-          "pg_copy_physical_replication_slot",
-          "pg_sync_replication_slots");
-
-  /** Every login may call them on its own sessions. */
-  private static final List<String> ON_SESSIONS =
-      List.of("pg_terminate_backend", "pg_cancel_backend");
 
   static NamedCode of(Connection connection, String searchPath, String sql) throws SQLException {
     NamedCode named = new NamedCode(new HashSet<>(), new HashSet<>());
@@ -74,23 +56,13 @@ record NamedCode(Set<String> words, Set<String> called) {
     }
   }
 
-  boolean calls(String function) {
+  private boolean calls(String function) {
     return names(function) && wordsOf(function).stream().anyMatch(called::contains);
   }
 
   /** A name of several words counts if each is there. */
   boolean names(String name) {
     return words.containsAll(wordsOf(name));
-  }
-
-  /** A function of the server's by which it may make, move or drop a replication slot. */
-  Optional<String> callOnSlots() {
-    return ON_SLOTS.stream().filter(this::calls).findFirst();
-  }
-
-  /** One by which it may interrupt or end a session. */
-  Optional<String> callOnSessions() {
-    return ON_SESSIONS.stream().filter(this::calls).findFirst();
   }
 
   private boolean reaches(Code code) {

@@ -1,5 +1,6 @@
 package io.ledgerwatch.postgresql.client;
 
+import io.ledgerwatch.sql.SqlTotals;
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.CheckRows;
 import io.ledgerwatch.sql.Sql;
@@ -11,7 +12,7 @@ import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
 /**
- * Opens a check as a cursor. Its text goes as a parameter, so the driver makes nothing of its
+ * Opens a check as a cursor, by its {@link CheckFunction}. Its text goes as a parameter, so the driver makes nothing of its
  * semicolons and question marks, and the server takes nothing but one query.
  */
 record PostgresChecks(SchemaNames layout) implements SqlChecks {
@@ -21,14 +22,6 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
       "SET LOCAL enable_seqscan = on; SET LOCAL enable_indexscan = on;"
           + " SET LOCAL enable_bitmapscan = on; SET LOCAL cursor_tuple_fraction = 1;"
           + " SET LOCAL plan_cache_mode = auto; SET LOCAL client_connection_check_interval = '1s'";
-
-  private static final String OPEN =
-      "DO $$ DECLARE c refcursor := 'ledgerwatch'; BEGIN"
-          + " OPEN c NO SCROLL FOR EXECUTE pg_catalog.current_setting('ledgerwatch.query'); END $$";
-
-  private static final String PREPARE =
-      "DO $$ BEGIN EXECUTE 'PREPARE ledgerwatch AS '"
-          + " || pg_catalog.current_setting('ledgerwatch.query'); END $$";
 
   /**
    * A table that the query has locked, and that is not as the snapshot has it. To an older
@@ -49,53 +42,64 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
   /** The class of errors about values, which planning can meet and preparing need not. */
   private static final String DATA_EXCEPTION = "22";
 
-  /** The native functions that may act, and that the server keeps from roles which only watch. */
-  private static final String OF_SUPERUSERS =
-      """
-      SELECT proname FROM pg_proc p JOIN pg_language l ON l.oid = prolang
-      WHERE current_setting('is_superuser')::boolean AND NOT lanpltrusted AND provolatile = 'v'
-      GROUP BY proname HAVING NOT bool_or(has_function_privilege('pg_monitor', p.oid, 'EXECUTE'))""";
+  private static final String AS_THE_ROLE =
+      " (as it calls %s, it runs as the ledger's role, which can change nothing, and %s."
+          + " For a superuser's, GRANT EXECUTE on a restricted function TO pg_monitor)";
 
-  /** To move by no row runs nothing of a query, unless it writes. */
   @Override
   public void prepare(Connection connection, CheckQuery query) throws SQLException {
-    requireNoLastingCall(connection, query);
-    Sql.execute(connection, "BEGIN READ ONLY");
-    set(connection, query);
+    CheckFunction function = new CheckFunction(layout, query);
+    LedgerRole role = new LedgerRole(layout);
+    new PostgresSchema(layout).begin(connection);
+    set(connection, new CheckQuery(query.name(), query.text(), PostgresServer.SLOW));
+    Optional<String> call = Optional.empty();
     try {
-      Sql.tries(
-          connection, OPEN + "; MOVE 0 IN ledgerwatch", state -> state.startsWith(DATA_EXCEPTION));
-      Sql.execute(connection, PREPARE + "; DEALLOCATE ledgerwatch; ROLLBACK");
+      call = PlainQuery.otherCall(connection);
+      function.drop(connection);
+      if (call.isPresent()) {
+        String why = "as it calls " + call.get() + ", ";
+        role.run(connection, need -> new IllegalArgumentException(why + need), function::makeConfined);
+      } else {
+        function.makePlain(connection);
+      }
+      tryOut(connection, function);
+      Sql.execute(connection, "COMMIT");
     } catch (PSQLException e) {
+      String remedy =
+          call.filter(any -> PostgresSetup.DENIED.equals(e.getSQLState()))
+              .map(name -> AS_THE_ROLE.formatted(name, role.readsOnly()))
+              .orElse("");
       ServerErrorMessage said = e.getServerErrorMessage();
-      throw said == null ? e : new SQLException(said.getMessage(), e.getSQLState(), e);
+      throw said == null ? e : new SQLException(said.getMessage() + remedy, e.getSQLState(), e);
     }
   }
 
   /**
-   * A read-only transaction stops only writes to tables. A weaker role would stop more, but would
-   * see less than the login does, and a check that finds no row passes.
+   * To move by no row runs nothing of a query, unless it writes. Some rights are asked for only as
+   * a function runs, so a confined check is also run for a moment, for an early refusal.
    */
-  private void requireNoLastingCall(Connection connection, CheckQuery query) throws SQLException {
-    NamedCode code = NamedCode.of(connection, layout.searchPath(), query.text());
-    Optional<String> call = code.callOnSlots().or(code::callOnSessions);
-    if (call.isPresent()) {
-      throw new SQLException("a check may only read, and this one could call " + call.get());
-    }
-    for (String function : Sql.list(connection, row -> row.getString(1), OF_SUPERUSERS)) {
-      if (code.calls(function)) {
-        throw new SQLException(
-            "a check may only read, and this one could call %s; to allow that, GRANT EXECUTE on it TO pg_monitor"
-                .formatted(function));
-      }
-    }
+  private static void tryOut(Connection connection, CheckFunction function) throws SQLException {
+    String readOnly = "SET LOCAL transaction_read_only = on";
+    Sql.execute(connection, "SAVEPOINT untried; " + readOnly);
+    Sql.tries(
+        connection,
+        function.call(false) + "; MOVE 0 IN ledgerwatch",
+        state -> state.startsWith(DATA_EXCEPTION));
+    Sql.execute(connection, "ROLLBACK TO untried; SET LOCAL statement_timeout = '1s'; " + readOnly);
+    Sql.tries(connection, function.call(true), state -> !state.equals(PostgresSetup.DENIED));
+    Sql.execute(connection, "ROLLBACK TO untried");
   }
 
   @Override
   public CheckRows run(Connection snapshot, CheckQuery query) throws SQLException {
     Sql.execute(snapshot, "SAVEPOINT unchecked");
     set(snapshot, query);
-    Sql.execute(snapshot, OPEN);
+    if (query.text().equals(SqlTotals.query(layout))) {
+      // The run's own sum is also asked of followers, where the run makes no function.
+      Sql.execute(snapshot, "DO $$ " + CheckFunction.OPEN + " $$");
+    } else {
+      var unused = SqlChecks.firstRows(snapshot, new CheckFunction(layout, query).call(true), query.limit());
+    }
     CheckRows rows =
         SqlChecks.firstRows(
             snapshot, "FETCH " + (CheckRows.MAX_ROWS + 1) + " FROM ledgerwatch", query.limit());

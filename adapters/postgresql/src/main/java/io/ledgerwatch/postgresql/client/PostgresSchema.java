@@ -161,6 +161,7 @@ public record PostgresSchema(SchemaNames layout) {
    */
   public List<String> drop(Connection connection) throws SQLException {
     String schema = SchemaNames.quote(layout.schema());
+    CheckFunction.dropAll(connection, layout);
     new Inventory(layout).drop(connection);
     Sql.execute(connection, "DROP PROCEDURE IF EXISTS " + Write.signature(layout));
     RunRows rows = lockRows(connection);

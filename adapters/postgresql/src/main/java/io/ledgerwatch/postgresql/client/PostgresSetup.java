@@ -65,7 +65,7 @@ public record PostgresSetup(SchemaNames layout, Script script) {
             connection,
             layout.searchPath(),
             script.commands().stream().map(Command::sql).collect(Collectors.joining(";")));
-    new LedgerRole(layout).run(connection, script, code, on -> runAll(on, code));
+    new LedgerRole(layout).run(connection, script::refusal, on -> runAll(on, code));
     inventory.record(connection, before);
     new AccountTable(layout, script).adopt(connection);
   }
@@ -81,9 +81,8 @@ public record PostgresSetup(SchemaNames layout, Script script) {
                     said.getMessage() + (said.getDetail() == null ? "" : ". " + said.getDetail()))
             .orElse(String.valueOf(failure.getMessage()))
         + (DENIED.equals(failure.getSQLState())
-            ? " (a ledger's role may change only what its setup makes. To let it read more, make it"
-                + " beforehand and grant it that: "
-                + new LedgerRole(layout).statements("your_login")
+            ? " (a ledger's role may change only what its setup makes, and "
+                + new LedgerRole(layout).readsOnly()
                 + ")"
             : "");
   }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.postgresql.cluster;
 
+import io.ledgerwatch.postgresql.client.LedgerRole;
 import io.ledgerwatch.postgresql.client.Manager;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.SchemaNames;
@@ -120,11 +121,12 @@ final class Configuration {
   /** What a new server is given before its first start, one statement a line. */
   static String firstStatements(SchemaNames layout) {
     String database = SchemaNames.quote(layout.database());
-    return "CREATE ROLE %s REPLICATION NOLOGIN\n%sGRANT CREATE ON DATABASE %s TO %1$s"
+    return "CREATE ROLE %s REPLICATION NOLOGIN\n%sGRANT CREATE ON DATABASE %s TO %1$s\n%s"
         .formatted(
             PostgresServer.DEFAULT_USER,
             layout.database().equals("postgres") ? "" : "CREATE DATABASE " + database + "\n",
-            database);
+            database,
+            new LedgerRole(layout).statements(PostgresServer.DEFAULT_USER));
   }
 
   private static String escaped(String value) {
