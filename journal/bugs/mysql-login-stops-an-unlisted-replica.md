@@ -4,10 +4,21 @@
 
 **Cause.** `CREATE USER` and `GRANT` went down the binlog, and a replica with a `PRIVILEGE_CHECKS_USER` may not grant.
 
-**Fix.** If `SHOW REPLICAS` names a server that is no member, the login is made and dropped on each member, with `sql_log_bin` off. To do that always cannot work under `super_read_only`.
+**Fix, for plain tables.** They have no definer. So the login is made on the source alone, with `sql_log_bin` off, and dropped once the setup has run. It lacks the privileges to make anything that has a definer. No replica is asked about, since none gets a statement on logins.
 
-At first that replica still got the setup's views and triggers, without their definer. A limited applier stopped at those, and a model tester of the fix showed that `mysqldump` failed there. So such a setup is refused before any change.
+An earlier fix did that on each member, and only if `SHOW REPLICAS` named a stranger. It missed a disconnected replica, and refused every cluster with `super_read_only`.
 
-**Test.** `MysqlReplicasTest.noLoginIsSentToAReplicaThatThePlanDoesNotList` and `anUnlistedReplicaGetsNoViewWhoseDefinerItLacks`.
+**Open, for views, routines, triggers and events.** Their login still goes down the binlog, and the run is refused if a stranger is connected. These were weighed by reading, and none was built, but for the first:
 
-**Cost.** With an unlisted replica, an administrator's login runs only a setup of plain tables, and none if a member has `super_read_only`. A replica that is disconnected cannot be seen.
+| option | why not |
+|---|---|
+| Keep only the login out of the binlog | A limited applier stopped at objects with no definer, and a model tester showed that `mysqldump` failed there. A member with `super_read_only` cannot get the login at all. |
+| Log the objects with the administrator as their definer | After a promotion the ledger has all of that login's rights. The server can list the tables that a trigger may write, but not a `SET GLOBAL` or `KILL` in a rare branch. |
+| The same, and swap the definers on each member as it is promoted | Each member that is demoted again keeps the login for good. |
+| Refuse every administrator's setup of that kind | It needs no guess, but refuses the default login on a lone server. |
+
+So the definer must be a login that replicas already have, or they must apply a new one. Only the user can give the first: a login with just `GRANT ALL` on the run's database.
+
+**Test.** `LedgersOnServers.noReplicaHasToApplyTheLoginOfASetupOfPlainTables` and `MysqlReplicasTest.noLoginIsSentToAReplicaThatThePlanDoesNotList`. Each class has one more that is expected to fail.
+
+**Cost.** None.

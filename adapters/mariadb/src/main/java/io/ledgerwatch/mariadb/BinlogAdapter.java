@@ -27,6 +27,7 @@ import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.mariadb.server.ReplicationMode;
 import io.ledgerwatch.mariadb.server.StartNote;
 import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.Script;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.WriteEndpoint;
 import java.sql.Connection;
@@ -200,18 +201,30 @@ abstract class BinlogAdapter implements StoreAdapter {
       return Optional.empty();
     }
     List<MariaServer> members = MariaServer.all(product, settings);
-    SetupLogin login =
-        new SetupLogin(plain(settings), hasUnlistedReplica(settings) ? members : List.of());
-    if (!login.oneByOne().isEmpty()) {
-      setup.requireNoDefiners();
-    }
+    SetupLogin login = new SetupLogin(plain(settings), List.of());
     onSchema(settings, (schema, on) -> login.requireMaker(on, beyond.get()));
+    Optional<Script.Command> withDefiner = setup.firstWithDefiner();
+    MariaServer source = first(settings);
+    if (withDefiner.isEmpty()
+        && source.options().replication() != ReplicationMode.GALERA
+        && onMember(settings, source, new Grants(plain(settings))::maySkipTheBinlog)) {
+      return Optional.of(new SetupLogin(plain(settings), List.of(source)));
+    }
+    if (hasUnlistedReplica(settings)) {
+      throw setup
+          .script()
+          .refusal(
+              withDefiner.map(Script.Command::offset).orElse(0),
+              ("this needs a login of its own, which could stop a replica that is not in store.endpoints."
+                      + " List every replica, or use a login whose only right to change anything is GRANT ALL ON %s.*")
+                  .formatted(plain(settings).quoted()));
+    }
     for (MariaServer server : members) {
       onMember(
           settings,
           server,
           on -> {
-            login.requireReaches(on, server);
+            login.requireReplicated(on, server);
             return true;
           });
     }
@@ -253,6 +266,9 @@ abstract class BinlogAdapter implements StoreAdapter {
                 login.get().confineRoutines(keeper);
               }
               setup.rehearse(keeper, needs, settings.style());
+            }
+            if (login.isPresent()) {
+              login.get().dismiss(on);
             }
           });
     } catch (IllegalArgumentException e) {

@@ -114,9 +114,10 @@ record Grants(Database database) {
     return hasEverywhere(connection, "SUPER", "CONNECTION_ADMIN", "READ_ONLY ADMIN");
   }
 
-  /** Whether a login of MySQL's may turn {@code sql_log_bin} off. */
+  /** Whether the login may turn {@code sql_log_bin} off. */
   boolean maySkipTheBinlog(Connection connection) throws SQLException {
-    return hasEverywhere(connection, "SUPER", "SYSTEM_VARIABLES_ADMIN", "SESSION_VARIABLES_ADMIN");
+    return hasEverywhere(
+        connection, "SUPER", "SYSTEM_VARIABLES_ADMIN", "SESSION_VARIABLES_ADMIN", "BINLOG ADMIN");
   }
 
   /** Whether the login may let another read every database. */

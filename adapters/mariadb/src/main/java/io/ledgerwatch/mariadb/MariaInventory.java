@@ -93,6 +93,11 @@ record MariaInventory(Database database) {
     add(connection, new Item(kind, host), "");
   }
 
+  /** The row stays, as rows are numbered by their count. */
+  void forgetUnloggedLogin(Connection connection) throws SQLException {
+    Sql.update(connection, "UPDATE " + table() + " SET kind = '' WHERE kind = ?", UNLOGGED_LOGIN);
+  }
+
   /** All that the setup has made, whatever has become of it. */
   Set<Item> listed(Connection connection) throws SQLException {
     return Stream.concat(rows(connection).stream().map(Row::item), own(connection).stream())

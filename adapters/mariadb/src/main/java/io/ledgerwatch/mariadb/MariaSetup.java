@@ -129,17 +129,9 @@ record MariaSetup(Database database, Script script) {
     return Optional.of(command.sql()).filter(any -> command.is("rename|" + MAKES_INDIRECTLY));
   }
 
-  /** Refuses a view, routine, trigger or event. A replica that lacks its definer can stop at it. */
-  void requireNoDefiners() {
-    for (Command command : script.commands()) {
-      if (command.is(HAS_DEFINER)) {
-        throw script.refusal(
-            command.offset(),
-            ("this needs a login of its own, which could stop a replica that is not in store.endpoints."
-                    + " List every replica, or use a login whose only right to change anything is GRANT ALL ON %s.*")
-                .formatted(database.quoted()));
-      }
-    }
+  /** Its first statement that may make a view, routine, trigger or event, which has a definer. */
+  Optional<Command> firstWithDefiner() {
+    return script.commands().stream().filter(command -> command.is(HAS_DEFINER)).findFirst();
   }
 
   private String staysInside() {

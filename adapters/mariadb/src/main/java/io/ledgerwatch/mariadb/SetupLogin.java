@@ -20,13 +20,22 @@ import java.util.UUID;
  * setup's triggers, routines, views and events, which therefore have only its privileges, whoever
  * calls them. It stays as long as they do, and is locked from before the setup's first statement.
  *
- * @param oneByOne the members on each of which it is made outside the binlog; none if replication
- *     brings it to them
+ * <p>A setup of plain tables needs it only while it runs, and only on the source. It is then kept
+ * out of the binlog, so that no replica has to apply a statement on logins.
+ *
+ * @param unloggedOn the members on which it is made or dropped outside the binlog; none if
+ *     replication brings it to them
  */
-record SetupLogin(Database database, List<MariaServer> oneByOne) {
+record SetupLogin(Database database, List<MariaServer> unloggedOn) {
+  /** With no privilege to make what would have it as a definer, which no replica would know. */
+  private static final String ON_TABLES =
+      "SELECT, INSERT, UPDATE, DELETE, CREATE, DROP, ALTER, INDEX, REFERENCES, LOCK TABLES,"
+          + " CREATE TEMPORARY TABLES /*M! , DELETE HISTORY */";
+
   private static final Duration LIMIT = Duration.ofMinutes(1);
   private static final String UNLOGGED = "SET SESSION sql_log_bin = OFF";
-  private static final String TAKES_NO_CHANGE = "SELECT 1 FROM dual WHERE @@super_read_only";
+  private static final String TAKES_NO_CHANGE =
+      "SHOW VARIABLES WHERE variable_name = 'super_read_only' AND value = 'ON'";
 
   /** Refuses unless the session's login can make one. {@code beyond} is why one is needed. */
   void requireMaker(Connection connection, String beyond) throws SQLException {
@@ -48,22 +57,8 @@ record SetupLogin(Database database, List<MariaServer> oneByOne) {
     return !serverIds.containsAll(Sql.list(connection, row -> row.getString(1), "SHOW REPLICAS"));
   }
 
-  /** Refuses if this member could not get the login. */
-  void requireReaches(Connection connection, MariaServer member) throws SQLException {
-    if (oneByOne.isEmpty()) {
-      requireReplicated(connection, member);
-    } else if (Sql.text(connection, TAKES_NO_CHANGE).isPresent()
-        || !new Grants(database).maySkipTheBinlog(connection)) {
-      throw new IllegalArgumentException(
-          ("store.options.setup: the run would make a login for the setup. That could stop a replica"
-                  + " that is not in store.endpoints, so it would be kept out of the binlog, which %s does"
-                  + " not allow. List every replica, or use a login whose only right to change anything"
-                  + " is GRANT ALL ON %s.*")
-              .formatted(member.endpoint(), database.quoted()));
-    }
-  }
-
-  private void requireReplicated(Connection connection, MariaServer member) throws SQLException {
+  /** Refuses if this member would not get it from the binlog. */
+  void requireReplicated(Connection connection, MariaServer member) throws SQLException {
     Optional<String> setting = Filters.excludingLogins(connection, database.product());
     if (setting.isPresent()) {
       throw new IllegalArgumentException(
@@ -83,11 +78,14 @@ record SetupLogin(Database database, List<MariaServer> oneByOne) {
     new MariaInventory(database)
         .addLogin(
             connection,
-            oneByOne.isEmpty() ? MariaInventory.LOGIN : MariaInventory.UNLOGGED_LOGIN,
+            unloggedOn.isEmpty() ? MariaInventory.LOGIN : MariaInventory.UNLOGGED_LOGIN,
             host);
     drop(connection, host);
     change(connection, "CREATE USER " + account + " IDENTIFIED BY '" + password + "'");
-    change(connection, "GRANT ALL ON " + onlyTheRuns(connection) + ".* TO " + account);
+    change(
+        connection,
+        "GRANT %s ON %s.* TO %s"
+            .formatted(unloggedOn.isEmpty() ? "ALL" : ON_TABLES, onlyTheRuns(connection), account));
     if (new Grants(database).mayShareReading(connection)) {
       change(connection, "GRANT SELECT ON *.* TO " + account);
     }
@@ -150,6 +148,14 @@ record SetupLogin(Database database, List<MariaServer> oneByOne) {
     change(connection, "DROP USER IF EXISTS " + account(host));
   }
 
+  /** Once the setup has run, drops one that is no object's definer. */
+  void dismiss(Connection connection) throws SQLException {
+    if (!unloggedOn.isEmpty()) {
+      dropUnlisted(connection);
+      new MariaInventory(database).forgetUnloggedLogin(connection);
+    }
+  }
+
   /** Drops the one that was made for this session's host, whether or not its database is there. */
   void dropUnlisted(Connection connection) throws SQLException {
     send(connection, "DROP USER IF EXISTS " + account(host(connection)));
@@ -163,10 +169,10 @@ record SetupLogin(Database database, List<MariaServer> oneByOne) {
 
   /** A member that has come to take no change at all keeps its locked login. */
   private void send(Connection source, String statement) throws SQLException {
-    if (oneByOne.isEmpty()) {
+    if (unloggedOn.isEmpty()) {
       Sql.execute(source, statement);
     }
-    for (MariaServer member : oneByOne) {
+    for (MariaServer member : unloggedOn) {
       member.once(
           LIMIT,
           on -> {

@@ -20,6 +20,7 @@ import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.mariadb.cluster.TendedCluster;
 import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
@@ -148,7 +149,7 @@ abstract class LedgersOnServers extends ReplicatedServers {
   @Test
   void aReplicaThatKeepsItsOwnLoginsNeedsALoginThatIsConfinedAlready() throws IOException {
     change("GRANT ALL ON our_run.* TO " + TESTER);
-    StoreSettings plan = withSetup("admin", ACCOUNTS);
+    StoreSettings plan = withSetup("admin", ACCOUNTS + "CREATE VIEW report AS SELECT 1");
     long before = newest(0);
     String applier = product.either(" REPLICA", " REPLICA SQL_THREAD");
     String filter =
@@ -165,9 +166,39 @@ abstract class LedgersOnServers extends ReplicatedServers {
           .hasMessageContainingAll("by its replicate_wild_ignore_table", "GRANT ALL ON `our_run`");
       assertThat(newest(0)).isEqualTo(before);
       adapter.remove(finished(withSetup("tester", ACCOUNTS)));
+      adapter.remove(finished(withSetup("admin", ACCOUNTS)));
     } finally {
       sql(2, "STOP" + applier, filter + product.either("''", "()"), "START" + applier);
     }
+  }
+
+  @Test
+  void noReplicaHasToApplyTheLoginOfASetupOfPlainTables() throws IOException {
+    assertThat(loginsInTheBinlogOf(ACCOUNTS)).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a replica that is away may lack the right to apply a definer's login",
+      failsWith = "(?s)Expecting empty.*CREATE USER")
+  void norThatOfOneWithATrigger() throws IOException {
+    String trigger = "CREATE TRIGGER t AFTER UPDATE ON account FOR EACH ROW DO 0";
+
+    assertThat(loginsInTheBinlogOf(ACCOUNTS + trigger)).isEmpty();
+  }
+
+  /** The statements on logins that an administrator's run and clean send to the replicas. */
+  private List<String> loginsInTheBinlogOf(String setup) throws IOException {
+    MariaServer source = cluster.admin(0);
+    String status = product.either("SHOW MASTER STATUS", "SHOW BINARY LOG STATUS");
+    Sql.RowReader<String> since =
+        row -> "SHOW BINLOG EVENTS IN '%s' FROM %s".formatted(row.getString(1), row.getString(2));
+    String events = source.once(LIMIT, on -> Sql.list(on, since, status)).get(0);
+    adapter.remove(finished(withSetup("admin", setup)));
+    assertNothingIsLeft();
+    return source.once(LIMIT, on -> Sql.list(on, row -> row.getString("Info"), events)).stream()
+        .filter(event -> event.matches("(?s).*\\b(USER|GRANT) .*"))
+        .toList();
   }
 
   @Test

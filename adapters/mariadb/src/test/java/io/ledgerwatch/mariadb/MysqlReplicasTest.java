@@ -2,6 +2,7 @@ package io.ledgerwatch.mariadb;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.mariadb.cluster.TendedCluster;
@@ -9,6 +10,7 @@ import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +19,6 @@ import java.sql.SQLException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
-import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -162,7 +163,7 @@ class MysqlReplicasTest extends LedgersOnServers {
     Path setup =
         Files.writeString(
             dir.resolve("bank.sql"),
-            "CREATE TABLE account (id bigint PRIMARY KEY, balance bigint)");
+            "CREATE TABLE account (id bigint PRIMARY KEY, balance bigint); CREATE VIEW report AS SELECT 1");
     StoreSettings admin = asAdmin("limited", dir).withOptions(Map.of("setup", setup.toString()));
     sql(0, "CREATE USER applier", "GRANT ALL ON *.* TO applier");
     newest(2);
@@ -189,37 +190,48 @@ class MysqlReplicasTest extends LedgersOnServers {
             dir.resolve("bank.sql"),
             "CREATE TABLE account (id bigint PRIMARY KEY, balance bigint)");
     StoreSettings all = asAdmin("apart", dir).withOptions(Map.of("setup", setup.toString()));
-    IntFunction<StoreSettings> first =
-        count ->
-            new StoreSettings(all.endpoints().subList(0, count), "apart", false, all.options());
+    // The second member has super_read_only.
+    StoreSettings two =
+        new StoreSettings(all.endpoints().subList(0, 2), "apart", false, all.options());
     Connections.Work<Boolean> hasLogin =
         on -> Sql.text(on, "SELECT 1 FROM mysql.db WHERE db = 'apart'").isPresent();
 
-    adapter.claim(first.apply(1), NEEDS);
+    adapter.claim(two, NEEDS);
     newest(2);
-    assertThat(cluster.admin(0).once(LIMIT, hasLogin)).isTrue();
-    assertThat(cluster.admin(2).once(LIMIT, hasLogin)).isFalse();
-    adapter.remove(first.apply(1));
-    assertThat(cluster.admin(0).once(LIMIT, hasLogin)).isFalse();
-    // The second member has super_read_only.
-    assertThatThrownBy(() -> adapter.claim(first.apply(2), NEEDS))
-        .hasMessageContaining("List every replica");
+    for (int member = 0; member < 3; member++) {
+      assertThat(cluster.admin(member).once(LIMIT, hasLogin)).isFalse();
+    }
+    adapter.remove(two);
   }
 
   @Test
   void anUnlistedReplicaGetsNoViewWhoseDefinerItLacks(@TempDir Path dir) throws IOException {
-    Path setup =
-        Files.writeString(
-            dir.resolve("bank.sql"),
-            "CREATE TABLE account (id bigint PRIMARY KEY, balance bigint); CREATE VIEW report AS SELECT 1");
-    StoreSettings all = asAdmin("viewed", dir).withOptions(Map.of("setup", setup.toString()));
-    StoreSettings alone =
-        new StoreSettings(all.endpoints().subList(0, 1), "viewed", false, all.options());
+    StoreSettings alone = viewOnTheSourceAlone(dir);
     long before = newest(0);
 
     assertThatThrownBy(() -> adapter.claim(alone, NEEDS))
         .hasMessageContaining("List every replica");
     assertThat(newest(0)).isEqualTo(before);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "nothing shows the rights of a replica that the plan does not list",
+      failsWith = "List every replica")
+  void anUnlistedReplicaThatMayApplyAnythingRefusesNoSetup(@TempDir Path dir) throws IOException {
+    StoreSettings alone = viewOnTheSourceAlone(dir);
+
+    assertThat(catchThrowable(() -> adapter.claim(alone, NEEDS))).isNull();
+    adapter.remove(alone);
+  }
+
+  private StoreSettings viewOnTheSourceAlone(Path dir) throws IOException {
+    Path setup =
+        Files.writeString(
+            dir.resolve("bank.sql"),
+            "CREATE TABLE account (id bigint PRIMARY KEY, balance bigint); CREATE VIEW report AS SELECT 1");
+    StoreSettings all = asAdmin("viewed", dir).withOptions(Map.of("setup", setup.toString()));
+    return new StoreSettings(all.endpoints().subList(0, 1), "viewed", false, all.options());
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.ledgerwatch.postgresql;
 
-import java.io.IOException;
 import static io.ledgerwatch.postgresql.Bank.soon;
 import static io.ledgerwatch.postgresql.TestCluster.ADAPTER;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -15,6 +14,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
@@ -207,7 +207,8 @@ class OwnChecksTest extends OnASharedServer {
     }
 
     CheckQuery keys =
-        query("select 1 from information_schema.constraint_column_usage where table_schema = 'admins'");
+        query(
+            "select 1 from information_schema.constraint_column_usage where table_schema = 'admins'");
     CheckQuery confined = query(reads.text() + " where random() < 2");
     List.of(reads, keys, confined).forEach(check -> ADAPTER.prepareCheck(admins, check));
     assertThatThrownBy(() -> ADAPTER.prepareCheck(admins, resets))
@@ -283,9 +284,7 @@ class OwnChecksTest extends OnASharedServer {
       server.execute("UPDATE \"Own checks\".account SET balance = 6 WHERE id = 9");
 
       // It outlasts the silence after which any other read is given up.
-      assertThat(
-              rowsOfPrepared("replica-1", late).rows())
-          .hasSize(1);
+      assertThat(rowsOfPrepared("replica-1", late).rows()).hasSize(1);
       assertThat(slow).isNotDone();
       snapshot.cancel();
       soon().until(() -> rowsOfPrepared("replica-1", sleeping).rows().isEmpty());

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
-import io.ledgerwatch.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** The login has REPLICATION, with which it may drop any slot. */

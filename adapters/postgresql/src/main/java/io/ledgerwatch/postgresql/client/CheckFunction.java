@@ -12,8 +12,8 @@ import java.util.UUID;
 /**
  * The function in the run's schema that runs one check, and opens its rows as the cursor {@code
  * ledgerwatch}. For a {@link PlainQuery} it has the caller's rights, and so sees all that the login
- * does. For any other it is a {@code SECURITY DEFINER} of the {@link LedgerRole}. Its name is a hash
- * of the query, so a check that was not prepared does not run.
+ * does. For any other it is a {@code SECURITY DEFINER} of the {@link LedgerRole}. Its name is a
+ * hash of the query, so a check that was not prepared does not run.
  */
 record CheckFunction(SchemaNames layout, CheckQuery query) {
   /** The body for a plain query. */

@@ -1,13 +1,12 @@
 package io.ledgerwatch.postgresql.client;
 
-import java.util.Map;
-import java.util.List;
-import java.util.function.Function;
-import io.ledgerwatch.sql.Script;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * The role that runs a user's setup, ledger and functions, and owns what they make. It owns nothing
@@ -75,7 +74,8 @@ public record LedgerRole(SchemaNames layout) {
 
   /** The end of a sentence for a user whose code was denied something. */
   String readsOnly() {
-    return "reads only what is granted to it. Unless your login may make roles, that role is " + STANDING;
+    return "reads only what is granted to it. Unless your login may make roles, that role is "
+        + STANDING;
   }
 
   /**
@@ -135,7 +135,10 @@ public record LedgerRole(SchemaNames layout) {
             SchemaNames.quote(layout.schema()),
             layout.runName(),
             STANDING)) {
-      onSchema(connection, loginAndRole.getKey(), "REVOKE ALL ON %s FROM " + loginAndRole.getValue() + " CASCADE");
+      onSchema(
+          connection,
+          loginAndRole.getKey(),
+          "REVOKE ALL ON %s FROM " + loginAndRole.getValue() + " CASCADE");
     }
     ofRun().drop(connection);
   }
@@ -181,7 +184,9 @@ public record LedgerRole(SchemaNames layout) {
     onEach(connection, Sql.list(connection, row -> row.getString(1), tables, login), change);
     Sql.execute(connection, change.formatted(schema));
     Sql.execute(
-        connection, "ALTER DEFAULT PRIVILEGES FOR ROLE %s IN %s %s".formatted(login, schema, change.formatted("TABLES")));
+        connection,
+        "ALTER DEFAULT PRIVILEGES FOR ROLE %s IN %s %s"
+            .formatted(login, schema, change.formatted("TABLES")));
   }
 
   /** As far as the login may. */

@@ -1,9 +1,9 @@
 package io.ledgerwatch.postgresql.client;
 
-import java.util.Optional;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Optional;
 
 /**
  * Asks the server whether a query is plain: with its views and policies, it calls only native

@@ -1,10 +1,10 @@
 package io.ledgerwatch.postgresql.client;
 
-import io.ledgerwatch.sql.SqlTotals;
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.CheckRows;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlChecks;
+import io.ledgerwatch.sql.SqlTotals;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
@@ -12,8 +12,9 @@ import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
 /**
- * Opens a check as a cursor, by its {@link CheckFunction}. Its text goes as a parameter, so the driver makes nothing of its
- * semicolons and question marks, and the server takes nothing but one query.
+ * Opens a check as a cursor, by its {@link CheckFunction}. Its text goes as a parameter, so the
+ * driver makes nothing of its semicolons and question marks, and the server takes nothing but one
+ * query.
  */
 record PostgresChecks(SchemaNames layout) implements SqlChecks {
 
@@ -58,7 +59,8 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
       function.drop(connection);
       if (call.isPresent()) {
         String why = "as it calls " + call.get() + ", ";
-        role.run(connection, need -> new IllegalArgumentException(why + need), function::makeConfined);
+        role.run(
+            connection, need -> new IllegalArgumentException(why + need), function::makeConfined);
       } else {
         function.makePlain(connection);
       }
@@ -98,7 +100,8 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
       // The run's own sum is also asked of followers, where the run makes no function.
       Sql.execute(snapshot, "DO $$ " + CheckFunction.OPEN + " $$");
     } else {
-      var unused = SqlChecks.firstRows(snapshot, new CheckFunction(layout, query).call(true), query.limit());
+      var unused =
+          SqlChecks.firstRows(snapshot, new CheckFunction(layout, query).call(true), query.limit());
     }
     CheckRows rows =
         SqlChecks.firstRows(
