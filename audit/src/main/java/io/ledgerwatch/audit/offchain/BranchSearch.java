@@ -109,7 +109,7 @@ public record BranchSearch(
         one -> positions.getOrDefault(one.id(), one.position());
     List<Unverified.Logged> stranded = stranded(copy);
     Optional<Unverified.Logged> first = stranded.stream().min(Comparator.comparingLong(position));
-    List<Unverified.Logged> lacked = agreed().filter(one -> !log.isIn(own, one)).toList();
+    List<Unverified.Logged> lacked = lackedBy(copy);
     Optional<Unverified.Logged> lacking = lacked.stream().findFirst();
     Optional<Map.Entry<Long, Heartbeat>> beat = ownHeartbeat(copy);
     // While heartbeats stand still, a member goes on applying the others' markers and transfers.
@@ -194,13 +194,30 @@ public record BranchSearch(
 
   /**
    * Whether a member applied a commit of the others after a position. Then it merely kept what they
-   * lost, and went on with them.
+   * lost, and went on with them. Or it is ahead of them, as {@link #undidWhatItLacks} tells.
    */
-  public boolean followsTheOthers(HistoryTail tail, long own) {
+  public boolean followsTheOthers(String copy, HistoryTail tail, long own) {
     Map<TransferId, Long> positions = tail.receipts();
     return own != 0
         && (agreed().anyMatch(one -> positions.getOrDefault(one.id(), 0L) > own)
-            || tail.heartbeats().tailMap(own, false).values().stream().anyMatch(this::mostHave));
+            || tail.heartbeats().tailMap(own, false).values().stream().anyMatch(this::mostHave)
+            || undidWhatItLacks(copy, positions));
+  }
+
+  /**
+   * Whether a member's history has the last transfer that it lacks, where the store placed it. Then
+   * a later commit of that history undid those transfers, as one that swaps a table for an old copy
+   * does, and the others have yet to apply it.
+   */
+  private boolean undidWhatItLacks(String copy, Map<TransferId, Long> listed) {
+    return lackedBy(copy).stream()
+        .max(Comparator.comparingLong(Unverified.Logged::position))
+        .filter(last -> listed.getOrDefault(last.id(), -1L) == last.position())
+        .isPresent();
+  }
+
+  private List<Unverified.Logged> lackedBy(String copy) {
+    return agreed().filter(one -> !log.isIn(snapshot(copy), one)).toList();
   }
 
   /**

@@ -258,7 +258,7 @@ final class BranchExaminer {
                               && file(branch.with(unlisted.get()), since);
                         }
                         unlistedOnce.remove(copy);
-                        if (!hasABranch || search.followsTheOthers(tail, branch.own())) {
+                        if (!hasABranch || search.followsTheOthers(copy, tail, branch.own())) {
                           return true;
                         }
                         if (BranchRule.isApart(branch) && !tail.equals(HistoryTail.NONE)) {

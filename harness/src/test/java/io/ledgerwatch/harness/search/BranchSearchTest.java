@@ -36,19 +36,27 @@ class BranchSearchTest {
               new Exhibit.Change(12, SLOT, null, "0 1 2 1"),
               new Exhibit.Change(13, MARKER, "1", "2")));
 
-  private final BranchSearch search = search();
+  private final BranchSearch search = search(Map.of(SLOT, 1L));
 
   @Test
   void itsOwnBranchBeginsAfterWhatItShares() {
     Exhibit.Branch branch = stalledAt(12);
     assertThat(branch.own()).isEqualTo(13);
     assertThat(branch.wentOn()).isTrue();
-    assertThat(search.followsTheOthers(TAIL, branch.own())).isFalse();
+    assertThat(search.followsTheOthers("c", TAIL, branch.own())).isFalse();
   }
 
   @Test
   void oneThatHasAppliedTheirTransferSinceItStalledMayOnlyBeBehind() {
     assertThat(stalledAt(11).wentOn()).isFalse();
+  }
+
+  @Test
+  void oneThatLacksATransferWhichItsOwnHistoryHasUndoneHasNotLeft() {
+    BranchSearch lacking = search(Map.of());
+
+    assertThat(lacking.followsTheOthers("c", TAIL, 13)).isTrue();
+    assertThat(lacking.followsTheOthers("c", HistoryTail.NONE, 13)).as("it never had it").isFalse();
   }
 
   @Test
@@ -70,7 +78,7 @@ class BranchSearchTest {
     return search.exhibit("c", TAIL, Optional.empty(), timeline);
   }
 
-  private static BranchSearch search() {
+  private static BranchSearch search(Map<Long, Long> slotsOfC) {
     Ledger.Outcomes one =
         new Ledger.Outcomes(
             STREAM,
@@ -87,7 +95,7 @@ class BranchSearchTest {
             .join()
             .orElseThrow();
     Present ahead = new Present(new Heartbeat(9, 9, 9), 0, Map.of(SLOT, 1L), List.of());
-    Present behind = new Present(LAST, 0, Map.of(SLOT, 1L), List.of());
+    Present behind = new Present(LAST, 0, slotsOfC, List.of());
     return new BranchSearch(
         3,
         log,
