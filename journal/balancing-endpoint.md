@@ -12,6 +12,6 @@ One endpoint before two standbys, one of them behind, gave a `wrong-read`. The c
 | Stay with the first server | A proxy that follows a failover is legal, and the old server may still answer. |
 | Count changes of server into the life | Other processes compare that token, and have counts of their own. |
 
-etcd and MongoDB manage their own connections. There the member's id is noted with each question about its state, and on etcd with each about its newest version.
+etcd and MongoDB manage their own connections. There [every answer's server is noted](bugs/balancer-unnoticed.md).
 
 Tests: `ConnectionsTest`, `MembersTest`.

@@ -4,10 +4,17 @@
 
 **Cause.** A heartbeat checked only how many shards had answered. Once their number was right again, the audit went on reading the shard that had been emptied.
 
-**Fix.** A heartbeat knows each shard by its members. Two more ways led to rows that nobody reads, and both now end in "unavailable":
-a snapshot in which an unknown shard owns a chunk, and a shard's history from the entry at which a chunk begins to leave for one. The second also covers a shard that was added, used and removed again.
-The run used to say only that the store committed nothing. It now ends as `wrong-endpoints`, and says what changed.
+**A first fix** made every read unavailable once an unknown shard had a chunk. That ended the false alarm, but no such run could pass.
 
-**Tests.** `ShardLayoutTest`, `ChunksTest.nothingIsReadWhileAShardThatWasAddedHasAChunk`, `ShardOplogIT.aFeedEndsWhereRowsBeginToLeaveForAShardThatNobodyReads`.
+**Fix.** The chunk map now has the cluster's shards, from the same snapshot, and covers only versions with those shards. A read asks the shards that hold rows at its version, and `KnownShards` connects to a new one when it first does.
+A history is opened anew wherever the holders change, so it needs an old shard only up to its last move. A heartbeat during which the answering shards change is not confirmed, since its router may not have known the new one.
 
-**Cost.** None. Such a run still cannot pass, as the new shard is not audited.
+Asking every shard, as before, cannot work: a new one has no snapshots from before it joined, and a removed one gets no more heartbeats.
+
+In real runs a shard was added, another was drained, removed and killed, and the run passed. With a row deleted on the new shard it failed at that commit, and named the shard.
+
+**Still open.** A run's copies are fixed at its start, so a new shard with more members than that has some that no copy could read (`KnownShardsTest`). Resharding was not tried: the shards rename their collections at different times, and another key needs another map.
+
+**Tests.** `ChunksTest`, `KnownShardsTest`, `ShardedStoreTest.aHistoryFollowsTheRowsFromAShardThatIsRemovedToOneThatIsAdded`.
+
+**Cost.** One more small read a second on the config servers for each auditor.

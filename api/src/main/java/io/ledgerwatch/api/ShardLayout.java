@@ -3,6 +3,7 @@ package io.ledgerwatch.api;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The servers behind a sharded store's routers, each as {@code host:port}. Whoever asks the same
@@ -14,8 +15,27 @@ public record ShardLayout(List<Shard> shards, List<String> config) {
   /** That of a store whose endpoints are its members. */
   public static final ShardLayout NONE = new ShardLayout(List.of(), List.of());
 
-  /** Members that replicate the same rows, under the name that the store has for them. */
-  public record Shard(String name, List<String> members) {}
+  /**
+   * Members that replicate the same rows, under the name that the store has for them.
+   *
+   * @param hidden further members, of which the routers do not know. They are audited, and no fault
+   *     targets them
+   */
+  public record Shard(String name, List<String> members, List<String> hidden) {
+    public Shard(String name, List<String> members) {
+      this(name, members, List.of());
+    }
+
+    /** The members, and then the hidden ones. */
+    public List<String> audited() {
+      return Stream.concat(members.stream(), hidden.stream()).toList();
+    }
+
+    /** Its member in a copy. Those of a small shard serve in several. */
+    public String in(int copy) {
+      return audited().get(copy % audited().size());
+    }
+  }
 
   public boolean sharded() {
     return !shards.isEmpty();
@@ -43,11 +63,11 @@ public record ShardLayout(List<Shard> shards, List<String> config) {
 
   /** A copy is one member of each shard, and every member is in a copy. */
   public int copies() {
-    return shards.stream().mapToInt(shard -> shard.members.size()).max().orElse(0);
+    return shards.stream().mapToInt(shard -> shard.audited().size()).max().orElse(0);
   }
 
-  /** The members of a copy, by shard. Those of a small shard serve in several. */
+  /** The members of a copy, by shard. */
   public List<String> copy(int index) {
-    return shards.stream().map(shard -> shard.members.get(index % shard.members.size())).toList();
+    return shards.stream().map(shard -> shard.in(index)).toList();
   }
 }

@@ -9,7 +9,10 @@ import java.util.concurrent.CompletableFuture;
  * answer "not yet" above what no failover may take back, and "collected" below the log's start.
  */
 public interface ShardLogs {
-  /** The shards, as the store names them. */
+  /** Stands for an entry of a shard that had not been added by then, or holds rows no more. */
+  long NO_PART = -1;
+
+  /** The shards, as the store names them. One that is added during the run comes last. */
   List<String> names();
 
   /** The position of the last entry at or below a version. Every heartbeat makes one. */

@@ -57,10 +57,13 @@ final class EtcdMember implements Member {
   private ResponseHeader header() {
     RangeRequest probe =
         RangeRequest.newBuilder().setKey(keys.key("")).setSerializable(true).build();
-    ResponseHeader header =
-        connection.call(KVGrpc.getRangeMethod(), probe, EtcdConnection.QUICK).getHeader();
-    answerers.note(Long.toHexString(header.getMemberId()));
-    return header;
+    return noted(connection.call(KVGrpc.getRangeMethod(), probe, EtcdConnection.QUICK)).getHeader();
+  }
+
+  /** A balancer may send any request to another member, so every reply's is noted. */
+  private RangeResponse noted(RangeResponse reply) {
+    answerers.note(Long.toHexString(reply.getHeader().getMemberId()));
+    return reply;
   }
 
   @Override
@@ -76,7 +79,8 @@ final class EtcdMember implements Member {
     RangeRequest range = at(version, keys.range(from, to, limit)).build();
     return keys.rows(
         classified(
-                version, () -> connection.call(KVGrpc.getRangeMethod(), range, EtcdConnection.SLOW))
+                version,
+                () -> noted(connection.call(KVGrpc.getRangeMethod(), range, EtcdConnection.SLOW)))
             .getKvsList());
   }
 
@@ -114,7 +118,7 @@ final class EtcdMember implements Member {
 
   private List<List<KeyValue>> read(long highestVersion, List<RangeRequest> reads) {
     return classified(highestVersion, () -> connection.read(reads)).stream()
-        .map(RangeResponse::getKvsList)
+        .map(reply -> noted(reply).getKvsList())
         .toList();
   }
 

@@ -5,16 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class BalancedEndpointTest {
   @Test
-  @KnownIssue(
-      value = "the member that answers a read of rows is not noted",
-      failsWith = "two members took turns]\\s+Expecting value to be true")
   void aSecondMemberThatAnswersOnlyScansIsNoticed() throws IOException {
     try (FakeEtcd etcd = new FakeEtcd();
         Store store = new EtcdAdapter().open(etcd.settings(Map.of()))) {

@@ -2,17 +2,24 @@ package io.ledgerwatch.mongodb;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.ledgerwatch.api.ShardLayout;
 import io.ledgerwatch.api.StoreException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonNumber;
+import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
 
 /**
@@ -21,8 +28,10 @@ import org.bson.BsonValue;
  * @param from the lowest version for which it knows every owner. MongoDB forgets a chunk's earlier
  *     owners when it merges the chunk, and the oldest ones when it moves it
  * @param chunks by the lowest hash of each
+ * @param shards all that the cluster had, by name. None was added or removed since {@code from}
  */
-record ChunkMap(long from, long at, NavigableMap<Long, Chunk> chunks) {
+record ChunkMap(
+    long from, long at, NavigableMap<Long, Chunk> chunks, Map<String, ShardLayout.Shard> shards) {
   static final BsonDocument KEY = BsonDocument.parse("{_id: 'hashed'}");
 
   /** The hashes from {@code min} to below {@code max}, and their shard from each version on. */
@@ -54,8 +63,10 @@ record ChunkMap(long from, long at, NavigableMap<Long, Chunk> chunks) {
     BsonDocument ours = Documents.named(router.rows().getFullName());
     Client.Batches collection = router.findIn("config", "collections", ours, readConcern);
     long at = collection.at().orElseThrow();
+    List<BsonDocument> shards =
+        router.findIn("config", "shards", new BsonDocument(), Client.snapshotAt(at)).documents();
     if (collection.documents().isEmpty()) {
-      return of(at, at, List.of());
+      return of(at, at, List.of(), shards);
     }
     BsonDocument found = collection.documents().get(0);
     if (!KEY.equals(found.get("key"))) {
@@ -66,16 +77,45 @@ record ChunkMap(long from, long at, NavigableMap<Long, Chunk> chunks) {
     return of(
         found.getTimestamp("timestamp").getValue(),
         at,
-        router.findIn("config", "chunks", filter, Client.snapshotAt(at)).documents());
+        router.findIn("config", "chunks", filter, Client.snapshotAt(at)).documents(),
+        shards);
   }
 
-  /** From the documents of {@code config.chunks}, for a collection that was sharded at a time. */
-  static ChunkMap of(long shardedAt, long at, List<BsonDocument> stored) {
+  /**
+   * From the documents of {@code config.chunks} and {@code config.shards}, for a collection that
+   * was sharded at a time.
+   */
+  static ChunkMap of(
+      long shardedAt, long at, List<BsonDocument> stored, List<BsonDocument> listed) {
     NavigableMap<Long, Chunk> chunks = new TreeMap<>();
     stored.stream().map(Chunk::of).forEach(chunk -> chunks.put(chunk.min, chunk));
     long from =
         chunks.values().stream().map(chunk -> chunk.owners.firstKey()).reduce(shardedAt, Math::max);
-    return new ChunkMap(from, at, chunks);
+    Map<String, ShardLayout.Shard> shards = new HashMap<>();
+    for (BsonDocument entry : listed) {
+      ShardLayout.Shard shard = ShardedCluster.shard(entry);
+      shards.put(shard.name(), shard);
+      from = Math.max(from, entry.getTimestamp("topologyTime", new BsonTimestamp()).getValue());
+    }
+    return new ChunkMap(from, at, chunks, shards);
+  }
+
+  /** The same map, known to hold until a later version. */
+  ChunkMap through(long version) {
+    return new ChunkMap(from, version, chunks, shards);
+  }
+
+  /** The shards that own a chunk. Any may have a collection that is not sharded. */
+  Set<String> holders(long version) {
+    return sharded()
+        ? chunks.values().stream().map(chunk -> chunk.owner(version)).collect(Collectors.toSet())
+        : shards.keySet();
+  }
+
+  /** The versions at which a chunk may have changed its shard. */
+  Stream<Long> moves() {
+    return Stream.concat(
+        Stream.of(from), chunks.values().stream().flatMap(chunk -> chunk.owners.keySet().stream()));
   }
 
   boolean sharded() {

@@ -20,6 +20,7 @@ import com.mongodb.event.CommandListener;
 import com.mongodb.event.CommandSucceededEvent;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.kit.Answerers;
 import io.ledgerwatch.api.kit.ClientTls;
 import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.NamedRow;
@@ -83,6 +84,8 @@ final class Client implements AutoCloseable {
   private final String description;
   private final Duration limit;
   private final MongoNamespace rows;
+  private final boolean direct;
+  private final Answerers answerers;
   private final Supplier<Client> withPatience;
   private @Nullable Client patient;
   private boolean closed;
@@ -93,11 +96,14 @@ final class Client implements AutoCloseable {
       ClusterConnectionMode mode,
       Duration limit,
       boolean logsIn,
-      int ready) {
+      int ready,
+      Answerers answerers) {
     MongoOptions options = MongoOptions.of(settings);
     rows = rows(settings);
     this.limit = limit;
-    withPatience = () -> new Client(settings, endpoints, mode, PATIENT, logsIn, 0);
+    this.answerers = answerers;
+    direct = mode == ClusterConnectionMode.SINGLE;
+    withPatience = () -> new Client(settings, endpoints, mode, PATIENT, logsIn, 0, answerers);
     description = "MongoDB at " + (endpoints.size() == 1 ? endpoints.get(0) : endpoints);
     MongoClientSettings.Builder builder =
         MongoClientSettings.builder()
@@ -116,9 +122,7 @@ final class Client implements AutoCloseable {
                         .serverSelectionTimeout(2, TimeUnit.SECONDS))
             // With one server there is no choice to keep up to date.
             .applyToServerSettings(
-                server ->
-                    server.heartbeatFrequency(
-                        mode == ClusterConnectionMode.SINGLE ? 10 : 1, TimeUnit.SECONDS))
+                server -> server.heartbeatFrequency(direct ? 10 : 1, TimeUnit.SECONDS))
             .applyToSocketSettings(
                 socket ->
                     socket
@@ -141,7 +145,12 @@ final class Client implements AutoCloseable {
                 builder.credential(
                     MongoCredential.createCredential(
                         who.user(), options.authSource(), who.password().toCharArray())));
-    if (mode == ClusterConnectionMode.MULTIPLE) {
+    if (direct) {
+      AnsweringServers servers = new AnsweringServers(answerers);
+      builder
+          .addCommandListener(servers)
+          .applyToConnectionPoolSettings(pool -> pool.addConnectionPoolListener(servers));
+    } else {
       builder.addCommandListener(
           new CommandListener() {
             @Override
@@ -177,7 +186,8 @@ final class Client implements AutoCloseable {
         ClusterConnectionMode.MULTIPLE,
         limit,
         true,
-        ready);
+        ready,
+        new Answerers());
   }
 
   static List<Client> toMembers(StoreSettings settings, Duration limit) {
@@ -194,7 +204,13 @@ final class Client implements AutoCloseable {
         .map(
             member ->
                 new Client(
-                    settings, List.of(member), ClusterConnectionMode.SINGLE, limit, logsIn, 0))
+                    settings,
+                    List.of(member),
+                    ClusterConnectionMode.SINGLE,
+                    limit,
+                    logsIn,
+                    0,
+                    new Answerers()))
         .toList();
   }
 
@@ -288,7 +304,27 @@ final class Client implements AutoCloseable {
       throw new StoreException(
           StoreException.Kind.UNAVAILABLE, description + ": " + reply.get("writeConcernError"));
     }
+    if (direct && AnsweringServers.lastWasUnknown() && !command.containsKey("hello")) {
+      askWhoAnswered();
+    }
     return reply;
+  }
+
+  /**
+   * The pool hands out the connection that came back last. If another thread takes that one first,
+   * it finds it unknown too, and asks in its turn.
+   */
+  private void askWhoAnswered() {
+    try {
+      ReplicaSet.ask(this, "hello");
+    } catch (StoreException ignored) {
+      // The driver has closed that connection, and the command before must not seem to have failed.
+    }
+  }
+
+  /** Whether several servers have answered in turn at this member's endpoint. */
+  boolean balances() {
+    return answerers.balances();
   }
 
   StoreException failure(MongoException e) {

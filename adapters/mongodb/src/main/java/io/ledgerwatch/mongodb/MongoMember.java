@@ -2,7 +2,6 @@ package io.ledgerwatch.mongodb;
 
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.api.kit.Answerers;
 import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.Member;
@@ -23,7 +22,7 @@ class MongoMember implements Member {
 
   private final Client client;
   private final DroppedSnapshots dropped;
-  private final Answerers answerers = new Answerers();
+
   private volatile Map.Entry<String, String> tableInLife = Map.entry("", "");
   private volatile long reached;
 
@@ -60,14 +59,13 @@ class MongoMember implements Member {
   public CopyState state() {
     BsonDocument hello = client.run(Client.ADMIN, new BsonDocument("hello", new BsonInt32(1)));
     String life = ReplicaSet.life(hello);
-    answerers.note(life);
     if (!hello.containsKey("lastWrite")) {
       throw new StoreException(StoreException.Kind.UNAVAILABLE, client + " is not in the set now");
     }
     long term = hello.getDocument("lastWrite").getDocument("opTime").getNumber("t").longValue();
     // 6.0 serves no snapshot from before its last start.
     String history = ReplicaSet.isSixZero(hello) ? life : table(life);
-    return new CopyState(life, life + " " + term, history, 0, answerers.balances());
+    return new CopyState(life, life + " " + term, history, 0, client.balances());
   }
 
   /**
@@ -93,7 +91,11 @@ class MongoMember implements Member {
     return known.getValue();
   }
 
-  /** What {@link #newest} last said. */
+  void forgetReached() {
+    reached = 0;
+  }
+
+  /** What {@link #newest} last said; 0 if the member has failed since. */
   long reached() {
     return reached;
   }

@@ -6,7 +6,6 @@ import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.Pool;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import org.bson.BsonDocument;
 
 /** The changes on one member of a shard, from as much of its oplog as a majority has. */
@@ -16,18 +15,15 @@ final class ShardFeed implements Feed {
 
   private final MongoMember member;
   private final ShardOplog oplog;
-  private final List<String> shards;
   private final SeenChanges seen;
   private final Decisions decisions;
   private final Pool reads = new Pool("images", READ_THREADS, Duration.ofMinutes(1));
   private long scanned;
   private long given;
 
-  ShardFeed(
-      MongoMember member, ShardOplog oplog, List<String> shards, SeenChanges seen, long after) {
+  ShardFeed(MongoMember member, ShardOplog oplog, SeenChanges seen, long after) {
     this.member = member;
     this.oplog = oplog;
-    this.shards = shards;
     this.seen = seen;
     given = after;
     decisions = new Decisions(after, entry -> oplog.writes(entry, member));
@@ -64,17 +60,9 @@ final class ShardFeed implements Feed {
   }
 
   private boolean read(long through) {
-    long start = scanned;
+
     List<BsonDocument> entries = oplog.entries(scanned, through);
     for (BsonDocument entry : entries) {
-      Optional<String> added = oplog.recipient(entry).filter(to -> !shards.contains(to));
-      if (added.isPresent()) {
-        // Later commits may lie on a shard that nobody reads. The earlier ones are still given.
-        if (scanned == start) {
-          throw Chunks.added(added.get());
-        }
-        break;
-      }
       decisions.add(entry);
       scanned = ShardOplog.time(entry);
     }

@@ -23,7 +23,6 @@ final class ShardMember extends MongoMember implements ShardReplica {
   private static final long KEPT_NANOS = Duration.ofMillis(500).toNanos();
 
   private final Client client;
-  private final List<String> shards;
   private final SeenChanges seenChanges;
   private final ShardOplog oplog;
 
@@ -32,6 +31,13 @@ final class ShardMember extends MongoMember implements ShardReplica {
 
   private Seen newest = Seen.NOTHING;
   private volatile Seen kept = Seen.NOTHING;
+
+  private final Object moveQuestion = new Object();
+
+  /** No move was under way at any version from the first of these to the second. */
+  private long stillSince = Long.MAX_VALUE;
+
+  private long stillThrough;
 
   /** A new oplog from a time on, over rows from a backup. */
   private record Restore(long start, SeenChanges.Kept kept) {}
@@ -47,13 +53,11 @@ final class ShardMember extends MongoMember implements ShardReplica {
   /**
    * Connects when it is first asked.
    *
-   * @param shards the names of all that the run reads
    * @param seenChanges shared by the members of this shard
    */
-  ShardMember(Client client, List<String> shards, SeenChanges seenChanges) {
+  ShardMember(Client client, SeenChanges seenChanges) {
     super(client);
     this.client = client;
-    this.shards = shards;
     this.seenChanges = seenChanges;
     oplog = new ShardOplog(client);
   }
@@ -101,7 +105,7 @@ final class ShardMember extends MongoMember implements ShardReplica {
 
   @Override
   public Feed feed(long after, Feed.Purpose purpose) {
-    return new ShardFeed(this, oplog, shards, seenChanges, after);
+    return new ShardFeed(this, oplog, seenChanges, after);
   }
 
   @Override
@@ -132,10 +136,31 @@ final class ShardMember extends MongoMember implements ShardReplica {
         .filter(change -> after < change.version() && change.version() <= through)
         .forEach(change -> changes.add(change.version(), change.key(), null, change.after()));
     long logged = restore.map(Restore::start).orElse(after);
-    try (ShardFeed feed = new ShardFeed(this, oplog, shards, seenChanges, logged)) {
+    try (ShardFeed feed = new ShardFeed(this, oplog, seenChanges, logged)) {
       feed.addDecided(through, changes);
     }
     return changes;
+  }
+
+  /** Does what {@link Chunks.Shards#keptRowsThrough} describes. */
+  long keptRowsThrough(long since) {
+    synchronized (moveQuestion) {
+      long through = reached();
+      boolean known = stillSince <= since;
+      if (through <= since || (known && through <= stillThrough)) {
+        return Math.max(since, through);
+      }
+      boolean still;
+      try {
+        still = known ? oplog.isStillAfter(stillThrough, through) : oplog.isStillSince(since);
+      } catch (StoreException unanswered) {
+        forgetReached(); // So that the next to ask turns to another member, and does not wait too.
+        still = false;
+      }
+      stillSince = still ? Math.min(stillSince, since) : Long.MAX_VALUE;
+      stillThrough = through;
+      return still ? through : since;
+    }
   }
 
   /** The restore that took this version's oplog away, if the age of the backup can be told. */

@@ -49,13 +49,37 @@ record ShardOplog(Client member) {
     return time(entry.getDocument("prevOpTime"));
   }
 
-  /** The shard that a chunk of the run begins to move to, if an entry says so. */
-  Optional<String> recipient(BsonDocument entry) {
-    return MOVES.equals(entry.get("ns"))
-            && rows().equals(entry.getDocument("o").get("nss"))
-            && entry.getDocument("o").get("recipientShardId") instanceof BsonString shard
-        ? Optional.of(shard.getValue())
-        : Optional.empty();
+  /**
+   * Whether no chunk of the run has been on its way from this shard at any time since a version.
+   */
+  boolean isStillSince(long version) {
+    Client.Batches open =
+        member.findIn(
+            "config",
+            "migrationCoordinators",
+            new BsonDocument("nss", rows()),
+            Client.readConcern("local"));
+    return open.documents().isEmpty() && isStillAfter(lastEntry(version), open.answeredAt());
+  }
+
+  /**
+   * Whether no move has begun or ended after an entry, and no collection of the run's database was
+   * replaced. It looks at least as far as {@code through}. False, too, if that entry is gone.
+   */
+  boolean isStillAfter(long entry, long through) {
+    BsonArray wanted =
+        new BsonArray(
+            List.of(
+                times("$eq", entry),
+                new BsonDocument("ns", MOVES),
+                new BsonDocument("ns", commands())));
+    BsonDocument find =
+        find(forwards(), times("$gte", entry).append("$or", wanted), 2)
+            .append("projection", BsonDocument.parse("{ts: 1}"));
+    return member.read("local", find, localAfter(through)).documents().stream()
+        .map(ShardOplog::time)
+        .toList()
+        .equals(List.of(entry));
   }
 
   /** The time of the last entry at or below a version. */
@@ -87,7 +111,6 @@ record ShardOplog(Client member) {
         .forEach(field -> wanted.add(new BsonDocument(field, rows)));
     wanted.add(new BsonDocument("o.drop", new BsonString(member.rows().getCollectionName())));
     wanted.add(BsonDocument.parse("{op: 'c', 'o.count': {$exists: true}}"));
-    wanted.add(new BsonDocument("ns", MOVES).append("o.nss", rows));
     wanted.add(times("$eq", last));
     wanted.add(times("$eq", through));
     BsonDocument filter = times("$gte", last).append("$or", wanted);
@@ -113,9 +136,7 @@ record ShardOplog(Client member) {
     Client.Batches open =
         member.findIn("config", "transactions", BsonDocument.parse("{state: 'prepared'}"), local);
     // One that was decided just before that is in the oplog only once no hole is left below it.
-    BsonDocument since =
-        Client.readConcern("local")
-            .append("afterClusterTime", new BsonTimestamp(open.answeredAt()));
+    BsonDocument since = localAfter(open.answeredAt());
     BsonDocument later =
         times("$gt", version)
             .append("prevOpTime.ts", new BsonDocument("$lte", new BsonTimestamp(version)))
@@ -183,7 +204,7 @@ record ShardOplog(Client member) {
   }
 
   private boolean drops(BsonDocument command) {
-    return command.getString("ns").getValue().equals(member.rows().getDatabaseName() + ".$cmd")
+    return commands().equals(command.get("ns"))
         && new BsonString(member.rows().getCollectionName())
             .equals(command.getDocument("o").get("drop"));
   }
@@ -224,6 +245,14 @@ record ShardOplog(Client member) {
 
   private BsonString rows() {
     return new BsonString(member.rows().getFullName());
+  }
+
+  private BsonString commands() {
+    return new BsonString(member.rows().getDatabaseName() + ".$cmd");
+  }
+
+  private static BsonDocument localAfter(long time) {
+    return Client.readConcern("local").append("afterClusterTime", new BsonTimestamp(time));
   }
 
   private static BsonDocument times(String operator, long version) {

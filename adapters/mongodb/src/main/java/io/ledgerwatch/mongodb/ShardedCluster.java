@@ -15,7 +15,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
@@ -34,9 +35,6 @@ final class ShardedCluster implements Sharding {
   /** A move takes this part of a chunk, so that the shards stay about even. */
   private static final int SLICES = 8;
 
-  /** The changes that were read from all shards are remembered in one such part of the heap. */
-  private static final int HEAP_PARTS = 16;
-
   static boolean isRouter(BsonDocument hello) {
     return new BsonString("isdbgrid").equals(hello.get("msg"));
   }
@@ -44,54 +42,43 @@ final class ShardedCluster implements Sharding {
   /** The settings of each shard as a replica set, or those of the one set that has all rows. */
   static List<StoreSettings> sets(StoreSettings settings) {
     return settings.layout().sharded()
-        ? settings.layout().shards().stream().map(shard -> settings.at(shard.members())).toList()
+        ? settings.layout().shards().stream().map(shard -> settings.at(shard.audited())).toList()
         : List.of(settings);
   }
 
   static Store open(StoreSettings settings) {
     MongoOptions options = MongoOptions.of(settings);
     Client routers = Client.toPrimary(settings, Client.QUICK);
-    List<List<Client>> copies =
-        IntStream.range(0, settings.layout().copies())
-            .mapToObj(i -> Client.toMembers(settings.at(settings.layout().copy(i)), Client.QUICK))
-            .toList();
+    KnownShards shards = new KnownShards(settings);
+    AtomicReference<Set<String>> ticked = new AtomicReference<>(Set.of());
     List<Client> primaries =
         options.majority()
             ? List.of()
             : sets(settings).stream().map(shard -> Client.toPrimary(shard, Client.QUICK)).toList();
-    List<String> names = settings.layout().names();
-    long bytesEach = Runtime.getRuntime().maxMemory() / HEAP_PARTS / names.size();
-    List<SeenChanges> seen = names.stream().map(any -> new SeenChanges(bytesEach)).toList();
     return new ShardedStore(
-        names,
-        copies.stream()
-            .map(
-                copy ->
-                    IntStream.range(0, names.size())
-                        .mapToObj(i -> new ShardMember(copy.get(i), names, seen.get(i)))
-                        .toList())
-            .toList(),
-        new Chunks(readConcern -> ChunkMap.read(routers, readConcern), names),
+        shards.names(),
+        shards.copies(),
+        new Chunks(readConcern -> ChunkMap.read(routers, readConcern), shards),
         new MongoWriter(routers, primaries, options, settings.style()),
-        () -> tick(routers, settings.layout()),
+        () -> requireSame(ticked, tick(routers)),
         options.inFlight()) {
       @Override
       public void close() {
         super.close();
-        copies.forEach(copy -> copy.forEach(Client::close));
+        shards.close();
       }
     };
   }
 
   /** Tries all that a run does beyond its own collection, to refuse a user who may not. */
-  static void requireAccess(Client routers, ShardLayout layout, List<Client> members) {
+  static void requireAccess(Client routers, List<Client> members) {
     Retry.within(
         TO_ANSWER,
         MongoAdapter.FAILURE
             + " at the members of its shards, where this user needs an account on each shard (see docs/shards.md)",
         () -> {
           for (Client client : members) {
-            ShardMember member = new ShardMember(client, layout.names(), new SeenChanges(0));
+            ShardMember member = new ShardMember(client, new SeenChanges(0));
             member.get(member.decidedAt(member.newest()), List.of());
           }
         });
@@ -100,25 +87,36 @@ final class ShardedCluster implements Sharding {
         AT_ROUTERS,
         () -> {
           ChunkMap.read(routers, Client.readConcern("snapshot"));
-          tick(routers, layout);
+          tick(routers);
         });
   }
 
-  /** Writes a note in every shard's oplog. A busy shard waits only a millisecond for its lock. */
-  private static void tick(Client routers, ShardLayout layout) {
+  /**
+   * A router may hear of a new shard only from the replies to a heartbeat's first note. That
+   * heartbeat can sort below a commit on the new shard, so its second note must not confirm it.
+   */
+  private static void requireSame(AtomicReference<Set<String>> last, Set<String> answered) {
+    Set<String> before = last.getAndSet(answered);
+    if (!before.isEmpty() && !before.equals(answered)) {
+      throw new StoreException(
+          StoreException.Kind.UNAVAILABLE, "a shard has just been added or removed");
+    }
+  }
+
+  /**
+   * Writes a note in every shard's oplog, and names their replica sets. A busy shard waits only a
+   * millisecond for its lock.
+   */
+  private static Set<String> tick(Client routers) {
     BsonDocument note =
         BsonDocument.parse("{appendOplogNote: 1, data: {msg: 'ledgerwatch heartbeat'}}")
             .append("writeConcern", MongoOptions.onMajority());
     long start = System.nanoTime();
     while (true) {
       try {
-        Set<String> answered = routers.run(Client.ADMIN, note).getDocument("raw").keySet();
-        Optional<String> change =
-            layout.changeTo(answered.stream().map(ShardedCluster::hosts).toList());
-        if (change.isPresent()) {
-          throw new StoreException(StoreException.Kind.UNAVAILABLE, change.get());
-        }
-        return;
+        return routers.run(Client.ADMIN, note).getDocument("raw").keySet().stream()
+            .map(address -> address.split("/", -1)[0])
+            .collect(Collectors.toSet());
       } catch (StoreException e) {
         if (Client.code(e) != LOCK_FAILED || System.nanoTime() - start > Client.QUICK.toNanos()) {
           throw e;
@@ -134,7 +132,12 @@ final class ShardedCluster implements Sharding {
       throw new IllegalArgumentException(
           "store.options.shards is set, and store.endpoints are no routers");
     }
-    return layout;
+    return new ShardLayout(
+        List.copyOf(
+            Pool.askEach(
+                    layout.shards(), shard -> HiddenMembers.addTo(shard, settings.with(layout)))
+                .values()),
+        layout.config());
   }
 
   @Override
@@ -148,19 +151,20 @@ final class ShardedCluster implements Sharding {
   public String moveChunk(StoreSettings settings, long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     try (Client routers = Client.toPrimary(settings, Client.SLOW)) {
-      return Retry.until(
-          TO_MOVE, "MongoDB moved no chunk", () -> move(routers, settings.layout(), random));
+      return Retry.until(TO_MOVE, "MongoDB moved no chunk", () -> move(routers, random));
     }
   }
 
   /** The widest chunk is the least likely to have left rows on the shard that gets a part of it. */
-  private static String move(Client routers, ShardLayout layout, SplittableRandom random) {
+  private static String move(Client routers, SplittableRandom random) {
+    ChunkMap map = ChunkMap.read(routers, Client.readConcern("snapshot"));
     ChunkMap.Chunk chunk =
-        ChunkMap.read(routers, Client.readConcern("snapshot")).chunks().values().stream()
+        map.chunks().values().stream()
             .max(Comparator.comparingLong(ShardedCluster::slice))
             .orElseThrow(() -> new IllegalArgumentException(routers.rows() + " is not sharded"));
     String from = chunk.owner(Long.MAX_VALUE);
-    List<String> others = layout.names().stream().filter(name -> !name.equals(from)).toList();
+    List<String> others =
+        map.shards().keySet().stream().sorted().filter(name -> !name.equals(from)).toList();
     String to = others.get(random.nextInt(others.size()));
     long min = chunk.min() + slice(chunk) * random.nextInt(1, SLICES - 1);
     routers.run(
@@ -209,11 +213,7 @@ final class ShardedCluster implements Sharding {
     List<ShardLayout.Shard> shards =
         ReplicaSet.ask(endpoint, "listShards").getArray("shards").stream()
             .map(BsonValue::asDocument)
-            .map(
-                shard ->
-                    new ShardLayout.Shard(
-                        shard.getString(Documents.ID).getValue(),
-                        hosts(shard.getString("host").getValue())))
+            .map(ShardedCluster::shard)
             .sorted(Comparator.comparing(ShardLayout.Shard::name))
             .toList();
     if (shards.isEmpty()) {
@@ -221,6 +221,12 @@ final class ShardedCluster implements Sharding {
     }
     BsonDocument map = ReplicaSet.ask(endpoint, "getShardMap").getDocument("map");
     return new ShardLayout(shards, hosts(map.getString("config").getValue()));
+  }
+
+  /** From its entry in the cluster's list of shards. */
+  static ShardLayout.Shard shard(BsonDocument listed) {
+    return new ShardLayout.Shard(
+        listed.getString(Documents.ID).getValue(), hosts(listed.getString("host").getValue()));
   }
 
   /** Those in {@code set/host:port,host:port}. */

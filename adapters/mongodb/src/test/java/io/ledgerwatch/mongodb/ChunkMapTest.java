@@ -26,10 +26,10 @@ class ChunkMapTest {
                   {validAfter: Timestamp(0, 20), shard: 'new'},
                   {validAfter: Timestamp(0, 10), shard: 'old'}]}
                 """);
-    ChunkMap map = ChunkMap.of(1, 30, List.of(chunk));
+    ChunkMap map = ChunkMap.of(1, 30, List.of(chunk), List.of());
     assertThat(LongStream.of(10, 19, 20).mapToObj(version -> map.owner(ROW, version)))
         .containsExactly("old", "old", "new");
     assertThat(LongStream.of(5, 9, 10, 30, 31).filter(map::covers)).containsExactly(10L, 30L);
-    assertThat(ChunkMap.of(25, 30, List.of(chunk)).covers(24)).isFalse();
+    assertThat(ChunkMap.of(25, 30, List.of(chunk), List.of()).covers(24)).isFalse();
   }
 }

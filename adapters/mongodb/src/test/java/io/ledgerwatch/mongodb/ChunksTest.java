@@ -1,17 +1,17 @@
 package io.ledgerwatch.mongodb;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ledgerwatch.api.ShardLayout;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Ownership;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -29,7 +29,16 @@ class ChunksTest {
   private final NavigableMap<Long, List<BsonDocument>> stored =
       new TreeMap<>(Map.of(0L, List.of(), 10L, chunk(Map.of(10, "a"))));
 
-  private final Chunks chunks = new Chunks(this::config, List.of("a", "b"));
+  /** The names of the cluster's shards from each version on. */
+  private final NavigableMap<Long, List<String>> listed =
+      new TreeMap<>(Map.of(0L, List.of("a", "b")));
+
+  private final Chunks chunks = new Chunks(this::config, new Lettered());
+
+  /** Up to this version, the shards' own logs show no move. */
+  private long stillThrough;
+
+  private boolean configIsDown;
   private long now = 15;
   private long oldestSnapshot;
 
@@ -42,11 +51,11 @@ class ChunksTest {
   }
 
   @Test
-  void aNewerMapIsNotEvenTakenAsLikelyForWhatItHasForgotten() {
+  void aNewerMapIsNotTakenForWhatItHasForgotten() {
     store(20, Map.of(20, "b"));
     chunks.keepUp();
 
-    assertThat(chunks.likely(START + 19).applyAsInt(ROW)).isZero();
+    assertThat(chunks.certain(START + 19).applyAsInt(ROW)).isZero();
   }
 
   @Test
@@ -89,22 +98,63 @@ class ChunksTest {
   }
 
   @Test
-  void nothingIsReadWhileAShardThatWasAddedHasAChunk() {
-    store(20, Map.of(10, "a", 20, "c"));
+  void aMapIsNotTakenForALaterVersionThanItsShardsVouchFor() {
+    chunks.keepUp();
+    store(20, Map.of(10, "a", 20, "b"));
+    stillThrough = 18;
+    configIsDown = true;
 
-    assertThat(owners(19)).containsExactly(0);
-    assertThatThrownBy(() -> chunks.likely(START + 20))
-        .hasMessage("the shard c was added during the run");
+    assertThat(owners(18)).containsExactly(0);
+    assertThatThrownBy(() -> owners(20)).hasMessage("no config server answers");
+    configIsDown = false;
+    assertThat(owners(20)).containsExactly(1);
   }
 
   @Test
-  @KnownIssue(
-      value = "only the shards that a run began with are read",
-      failsWith = "but caught.*the shard c was added during the run")
   void aRowOnAShardThatWasAddedHasAnOwner() {
+    listed.put(17L, List.of("a", "b", "c"));
     store(20, Map.of(10, "a", 20, "c"));
 
-    assertThatCode(() -> owners(20)).doesNotThrowAnyException();
+    assertThat(owners(16, 19, 20)).containsExactly(0, 0, 2);
+    assertThat(chunks.sameHoldersThrough(START + 12, START + 25)).isEqualTo(START + 19);
+    assertThat(chunks.sameHoldersThrough(START + 20, START + 25)).isEqualTo(START + 25);
+    assertThat(chunks.readSince(2)).isEqualTo(START + 17);
+  }
+
+  @Test
+  void aShardThatCameAndWentIsReadOnlyWhereItHeldRows() {
+    listed.put(17L, List.of("a", "b", "c"));
+    store(20, Map.of(10, "a", 20, "c"));
+    store(30, Map.of(30, "a"));
+    listed.put(32L, List.of("a"));
+
+    assertThat(chunks.sameHoldersThrough(START + 12, START + 35)).isEqualTo(START + 19);
+    assertThat(LongStream.of(19, 20, 29, 30).filter(at -> chunks.holders(START + at).test(2)))
+        .containsExactly(20L, 29L);
+    assertThat(Stream.of(0, 1, 2).map(chunks::readSince))
+        .containsExactly(0L, Ownership.NOT_READ, Ownership.NOT_READ);
+  }
+
+  private final class Lettered implements Chunks.Shards {
+    @Override
+    public int atStart() {
+      return 2;
+    }
+
+    @Override
+    public int indexOf(ShardLayout.Shard shard) {
+      return shard.name().charAt(0) - 'a';
+    }
+
+    @Override
+    public boolean is(int index, ShardLayout.Shard shard) {
+      return index == indexOf(shard);
+    }
+
+    @Override
+    public long keptRowsThrough(int index, long since) {
+      return Math.max(since, START + stillThrough);
+    }
   }
 
   private List<Integer> owners(long... versions) {
@@ -122,10 +172,20 @@ class ChunksTest {
     long at =
         readConcern.getTimestamp("atClusterTime", new BsonTimestamp(START + now)).getValue()
             - START;
+    if (configIsDown) {
+      throw new StoreException(StoreException.Kind.UNAVAILABLE, "no config server answers");
+    }
     if (at < oldestSnapshot) {
       throw new StoreException(StoreException.Kind.COLLECTED, "SnapshotTooOld");
     }
-    return ChunkMap.of(START + 10, START + at, stored.floorEntry(at).getValue());
+    List<BsonDocument> shards =
+        listed.floorEntry(at).getValue().stream()
+            .map(
+                name ->
+                    BsonDocument.parse("{_id: '%s', host: '%<s/%<s:1'}".formatted(name))
+                        .append("topologyTime", new BsonTimestamp(START + listed.floorKey(at))))
+            .toList();
+    return ChunkMap.of(START + 10, START + at, stored.floorEntry(at).getValue(), shards);
   }
 
   private static List<BsonDocument> chunk(Map<Integer, String> history) {

@@ -27,16 +27,28 @@ final class Mongod implements AutoCloseable {
   final Client client;
 
   Mongod(Path dir) throws IOException {
+    this(dir, true);
+  }
+
+  private Mongod(Path dir, boolean formsASet) throws IOException {
     this.dir = dir;
     process = start(IN_A_SET);
     settings = new StoreSettings(List.of("127.0.0.1:" + port), "test/", false, Map.of());
     client = Client.toMembers(settings, Client.SLOW).get(0);
     try {
-      initiate();
+      if (formsASet) {
+        initiate();
+      } else {
+        awaitAnswer();
+      }
     } catch (RuntimeException e) {
       close();
       throw e;
     }
+  }
+
+  static Mongod inNoSetYet(Path dir) throws IOException {
+    return new Mongod(dir, false);
   }
 
   /** Starts it alone to change its rows, drops its oplog, and forms the set anew. */
@@ -54,8 +66,12 @@ final class Mongod implements AutoCloseable {
     initiate();
   }
 
-  private void initiate() {
+  private void awaitAnswer() {
     Retry.within(TO_START, "no server", () -> ReplicaSet.ask(client, "hello"));
+  }
+
+  private void initiate() {
+    awaitAnswer();
     run(Client.ADMIN, "{replSetInitiate: {}}");
     Retry.within(TO_START, "no primary", this::note);
   }

@@ -1,17 +1,19 @@
 package io.ledgerwatch.mongodb;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.Feed;
+import io.ledgerwatch.api.kit.Retry;
 import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -80,22 +82,24 @@ class ShardOplogIT {
   }
 
   @Test
-  void aFeedEndsWhereRowsBeginToLeaveForAShardThatNobodyReads() throws InterruptedException {
+  void aShardVouchesForItsRowsOnlyWhileNoChunkOfTheRunMoves() {
+    ShardMember member = member();
     long start = server.note();
-    beginMove("shop.files", "third");
-    beginMove("ledgerwatch.test/rows", "known");
-    server.client.collection().insertOne(Documents.of(Snapshots.A, Snapshots.bytes("5")));
-    beginMove("ledgerwatch.test/rows", "third");
-    server.client.collection().insertOne(Documents.of(Snapshots.B, Snapshots.bytes("5")));
-    server.note();
+    long calm = reach(member);
+    assertThat(member.keptRowsThrough(start)).isGreaterThanOrEqualTo(calm);
 
-    Changes changes = new Changes(1);
-    try (Feed feed = member().feed(start, Feed.Purpose.HISTORY)) {
-      feed.next(changes);
-      assertThatThrownBy(() -> feed.next(changes))
-          .hasMessageContaining("the shard third was added");
-    }
-    assertThat(Snapshots.lines(changes)).singleElement().asString().endsWith("#1 none>5");
+    server.run(
+        "config", "{insert: 'migrationCoordinators', documents: [{nss: 'ledgerwatch.test/rows'}]}");
+    long moving = reach(member);
+    reach(member);
+    assertThat(member.keptRowsThrough(calm)).as("a move has begun").isEqualTo(calm);
+    assertThat(member.keptRowsThrough(moving)).as("it is under way").isEqualTo(moving);
+
+    server.run("config", "{delete: 'migrationCoordinators', deletes: [{q: {}, limit: 0}]}");
+    long moved = reach(member);
+    long later = reach(member);
+    assertThat(member.keptRowsThrough(moved)).isGreaterThanOrEqualTo(later);
+    assertThat(member.keptRowsThrough(moving)).as("it has ended since").isEqualTo(moving);
   }
 
   @Test
@@ -143,14 +147,17 @@ class ShardOplogIT {
   }
 
   private ShardMember member() {
-    return new ShardMember(server.client, List.of("known"), new SeenChanges(1 << 20));
+    return new ShardMember(server.client, new SeenChanges(1 << 20));
   }
 
-  private void beginMove(String collection, String to) {
-    server.run(
-        "config",
-        "{insert: 'migrationCoordinators', documents: [{nss: '%s', recipientShardId: '%s'}]}"
-            .formatted(collection, to));
+  /** Makes an entry, and waits until the member has been seen to have it. */
+  private long reach(ShardMember member) {
+    long entry = server.note();
+    Retry.within(
+        Duration.ofMinutes(1),
+        "behind",
+        () -> BlockingStore.requireReached(member.newest(), entry));
+    return entry;
   }
 
   /** All from a time until now. Each answer must get further. */

@@ -5,26 +5,42 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One member of each shard, as one copy. A shard keeps rows for a while before and after it owns
  * them, and only the owner's count.
  */
-record ShardedMember(List<? extends Member> shards, Ownership ownership) implements Member {
+final class ShardedMember implements Member {
+  private final List<? extends Member> shards;
+  private final Ownership ownership;
+  private volatile long reached;
+
+  /** The list of shards may grow. */
+  ShardedMember(List<? extends Member> shards, Ownership ownership) {
+    this.shards = shards;
+    this.ownership = ownership;
+  }
+
   @Override
   public long newest() {
-    return shards.stream().mapToLong(Member::newest).min().orElseThrow();
+    long newest = present().mapToLong(Member::newest).min().orElseThrow();
+    reached = newest;
+    return newest;
   }
 
   @Override
   public CopyState state() {
-    List<CopyState> states = shards.stream().map(Member::state).toList();
+    List<CopyState> states = present().map(Member::state).toList();
     return new CopyState(
         token(states, CopyState::life),
         token(states, CopyState::tail),
@@ -33,25 +49,24 @@ record ShardedMember(List<? extends Member> shards, Ownership ownership) impleme
         states.stream().anyMatch(CopyState::mayGoBack));
   }
 
-  /** Every shard is asked, since a row where none is expected is what tells of a move. */
   @Override
   public List<NamedRow> get(long version, List<String> names) {
-    List<List<NamedRow>> answers = shards.stream().map(shard -> shard.get(version, names)).toList();
-    return names.isEmpty() ? List.of() : owned(version, answers);
+    return owned(version, ask(holders(version), shard -> shard.get(version, names)));
   }
 
   @Override
   public List<NamedRow> page(long version, String from, @Nullable String to, int limit) {
+    List<Integer> holders = holders(version);
     List<NamedRow> page = new ArrayList<>();
     Optional<String> next = Optional.of(from);
     while (next.isPresent() && page.size() < limit) {
       String start = next.get();
-      int share = (limit - page.size()) / shards.size() * 9 / 8 + 1;
-      List<List<NamedRow>> answers =
-          shards.stream().map(shard -> shard.page(version, start, to, share)).toList();
+      int share = (limit - page.size()) / holders.size() * 9 / 8 + 1;
+      Map<Integer, List<NamedRow>> answers =
+          ask(holders, shard -> shard.page(version, start, to, share));
       // Beyond the first end of a full answer, that shard's rows are not known.
       Optional<String> end =
-          answers.stream()
+          answers.values().stream()
               .filter(rows -> rows.size() == share)
               .map(rows -> rows.get(share - 1).name() + '\0')
               .min(Comparator.naturalOrder());
@@ -67,19 +82,41 @@ record ShardedMember(List<? extends Member> shards, Ownership ownership) impleme
 
   @Override
   public Feed feed(long after, Feed.Purpose purpose) {
-    return new MergedFeed(shards, after, purpose);
+    return new HoldersFeed(
+        ownership,
+        (version, start) ->
+            new MergedFeed(holders(version).stream().map(shards::get).toList(), start, purpose),
+        after);
   }
 
-  private List<NamedRow> owned(long version, List<List<NamedRow>> answers) {
-    int found = answers.stream().mapToInt(List::size).sum();
-    List<NamedRow> rows = ownedBy(ownership.likely(version), answers);
-    return rows.size() == found ? rows : ownedBy(ownership.certain(version), answers);
+  private Stream<Member> present() {
+    return IntStream.range(0, shards.size())
+        .filter(shard -> ownership.readSince(shard) != Ownership.NOT_READ)
+        .mapToObj(shards::get);
   }
 
-  private static List<NamedRow> ownedBy(ToIntFunction<String> owner, List<List<NamedRow>> answers) {
-    return IntStream.range(0, answers.size())
-        .boxed()
-        .flatMap(i -> answers.get(i).stream().filter(row -> owns(i, owner.applyAsInt(row.name()))))
+  private List<Integer> holders(long version) {
+    if (version > reached) { // Nobody knows yet who will own the rows then.
+      BlockingStore.requireReached(newest(), version);
+    }
+    IntPredicate holds = ownership.holders(version); // This may add a shard, so it comes first.
+    return IntStream.range(0, shards.size()).filter(holds).boxed().toList();
+  }
+
+  private Map<Integer, List<NamedRow>> ask(
+      List<Integer> some, Function<Member, List<NamedRow>> read) {
+    Map<Integer, List<NamedRow>> answers = new TreeMap<>();
+    some.forEach(shard -> answers.put(shard, read.apply(shards.get(shard))));
+    return answers;
+  }
+
+  private List<NamedRow> owned(long version, Map<Integer, List<NamedRow>> answers) {
+    ToIntFunction<String> owner = ownership.certain(version);
+    return answers.entrySet().stream()
+        .flatMap(
+            one ->
+                one.getValue().stream()
+                    .filter(row -> owns(one.getKey(), owner.applyAsInt(row.name()))))
         .toList();
   }
 
@@ -89,7 +126,8 @@ record ShardedMember(List<? extends Member> shards, Ownership ownership) impleme
 
   /** It changes with any shard's, stays short, and is unknown if one of theirs is. */
   private static String token(List<CopyState> states, Function<CopyState, String> part) {
-    List<String> tokens = states.stream().map(part).toList();
+    // Each process has the shards that were added in the order in which it met them.
+    List<String> tokens = states.stream().map(part).sorted().toList();
     return tokens.contains("")
         ? ""
         : UUID.nameUUIDFromBytes(tokens.toString().getBytes(StandardCharsets.UTF_8)).toString();

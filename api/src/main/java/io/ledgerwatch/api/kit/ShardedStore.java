@@ -31,7 +31,8 @@ public class ShardedStore extends BlockingStore implements ShardLogs {
   /**
    * Keeps at most {@code inFlight} transactions open at once.
    *
-   * @param copies for each, one member of every shard
+   * @param copies for each, one member of every shard. These lists, and then the names, may grow
+   *     when a shard is added
    * @param tick makes a durable entry in every shard's log, above all that this process has heard
    *     of. What the writer commits afterwards must be above those entries
    */
@@ -102,7 +103,11 @@ public class ShardedStore extends BlockingStore implements ShardLogs {
 
   @Override
   public CompletableFuture<Long> lastEntry(String copy, int shard, long version) {
-    return logs.call(() -> past(version, copy, shard).lastEntry(version));
+    return logs.call(
+        () ->
+            version < ownership.readSince(shard)
+                ? NO_PART
+                : past(version, copy, shard).lastEntry(version));
   }
 
   @Override
@@ -112,7 +117,14 @@ public class ShardedStore extends BlockingStore implements ShardLogs {
 
   @Override
   public CompletableFuture<Changes> applied(String copy, int shard, long after, long through) {
-    return logs.call(() -> past(through, copy, shard).applied(after, through));
+    return logs.call(
+        () -> {
+          long since = ownership.readSince(shard);
+          long start = since <= after || ownership.holders(after).test(shard) ? after : since;
+          return start > through
+              ? new Changes(0)
+              : past(through, copy, shard).applied(start, through);
+        });
   }
 
   @Override

@@ -9,7 +9,6 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,11 +39,6 @@ class ShardedStoreTest {
 
   private final Ownership moved =
       new Ownership() {
-        @Override
-        public ToIntFunction<String> likely(long version) {
-          return name -> 0;
-        }
-
         @Override
         public ToIntFunction<String> certain(long version) {
           return name -> version >= MOVED_AT && Keys.parse(name) % 3 == 0 ? 1 : 0;
@@ -92,9 +87,6 @@ class ShardedStoreTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a move is noticed only by a row on its new shard, so the old shard's copy is read",
-      failsWith = "the row that its owner lacks]\\s+expected: null\\s+but was: \\[0]")
   void alsoIfTheNewOwnerHasNoneOfTheRowsThatAreRead() {
     Shard withoutTheRow = new Shard(1, 2, List.of());
     List<NamedRow> rows =
@@ -104,6 +96,45 @@ class ShardedStoreTest {
     assertThat(rows.stream().map(NamedRow::value).findAny().orElse(null))
         .as("the row that its owner lacks")
         .isNull();
+  }
+
+  @Test
+  void aHistoryFollowsTheRowsFromAShardThatIsRemovedToOneThatIsAdded() throws InterruptedException {
+    List<Shard> shards = new CopyOnWriteArrayList<>(List.of(first));
+    Ownership replaced =
+        new Ownership() {
+          @Override
+          public ToIntFunction<String> certain(long version) {
+            return name -> version < 5 ? 0 : 1;
+          }
+
+          @Override
+          public IntPredicate holders(long version) {
+            if (version >= 5 && shards.size() == 1) {
+              shards.add(new Shard(1, 1, List.of(5L, 7L)));
+            }
+            return shard -> shard == certain(version).applyAsInt("");
+          }
+
+          @Override
+          public long sameHoldersThrough(long version, long limit) {
+            return version < 5 ? Math.min(4, limit) : limit;
+          }
+
+          @Override
+          public void keepUp() {}
+        };
+    Changes changes = new Changes(0);
+    List<Long> whole = new ArrayList<>();
+    try (Feed feed = new ShardedMember(shards, replaced).feed(0, Feed.Purpose.HISTORY)) {
+      for (int i = 0; i < 4; i++) {
+        whole.add(feed.next(changes));
+      }
+    }
+
+    assertThat(whole).containsExactly(3L, 4L, 5L, 7L);
+    assertThat(changes.versions().toArray()).containsExactly(3, 5, 7);
+    assertThat(changes.keys().toArray()).as("their shards").containsExactly(0, 1, 1);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.api.MemberInfo;
+import io.ledgerwatch.api.ShardLayout;
 import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Servers;
@@ -25,17 +26,15 @@ final class Coverages {
       if (!holders.contains(server.node()) || server.number() > deployment.storeCopies()) {
         continue;
       }
-      String endpoint = server.endpoint();
-      Optional<MemberInfo> info =
-          store.members().stream().filter(each -> each.endpoint().equals(endpoint)).findFirst();
-      members.add(
-          new Coverage.Member(
-              deployment.copies().get(server.number() - 1),
-              server.node().name(),
-              endpoint,
-              info.map(MemberInfo::identity).orElse(null),
-              info.map(MemberInfo::release).orElse(null),
-              info.map(MemberInfo::settings).orElse(Map.of())));
+      members.add(member(deployment, server.number(), server.node().name(), server.endpoint()));
+    }
+    List<ShardLayout.Shard> shards = store.settings().layout().shards();
+    for (ShardLayout.Shard shard : shards) {
+      for (String hidden : shard.hidden()) {
+        int number = shard.audited().indexOf(hidden) + 1;
+        String name = Servers.shard(shards.indexOf(shard)) + "-" + number;
+        members.add(member(deployment, number, name, hidden));
+      }
     }
     if (deployment.copies().subList(0, deployment.storeCopies()).contains(Follower.DEFAULT_NAME)) {
       followers.add(new Coverage.Follower(Follower.DEFAULT_NAME, Coverage.Feeder.STORE, List.of()));
@@ -51,5 +50,20 @@ final class Coverages {
     }
     String release = Coverages.class.getPackage().getImplementationVersion();
     return new Coverage(Objects.requireNonNullElse(release, "unreleased"), members, followers);
+  }
+
+  private static Coverage.Member member(
+      Deployment deployment, int number, String name, String endpoint) {
+    Optional<MemberInfo> info =
+        deployment.store().members().stream()
+            .filter(each -> each.endpoint().equals(endpoint))
+            .findFirst();
+    return new Coverage.Member(
+        deployment.copies().get(number - 1),
+        name,
+        endpoint,
+        info.map(MemberInfo::identity).orElse(null),
+        info.map(MemberInfo::release).orElse(null),
+        info.map(MemberInfo::settings).orElse(Map.of()));
   }
 }

@@ -319,11 +319,16 @@ public final class Launcher {
           .ifPresent(why -> objections.add(new Reason(ReasonCode.WRONG_ENDPOINTS, why + ".")));
       reporter().coverage(Coverages.by(deployment));
     } else if (!watch.failed() && !interrupt.happened()) {
-      // To the harness, such a store only seems to commit nothing.
+      // To the harness, a shard that it cannot read only seems to be a copy that is down.
       store
           .changeOfShards()
           .map(
-              what -> new Reason(ReasonCode.WRONG_ENDPOINTS, "The audit stopped, as " + what + "."))
+              what ->
+                  new Reason(
+                      ReasonCode.WRONG_ENDPOINTS,
+                      "The audit may have lacked a shard, as "
+                          + what
+                          + ". It must log in to every member of a new one, and read an old one to its end."))
           .ifPresent(reporter()::cause);
     }
     if (watch.ended()) {

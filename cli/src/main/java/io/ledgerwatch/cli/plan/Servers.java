@@ -29,10 +29,15 @@ public record Servers(List<Server> all) {
     List<Server> all = new ArrayList<>();
     add(layout.sharded() ? ROUTER : Node.Role.MEMBER.label(), settings.endpoints(), all);
     for (int i = 0; i < layout.shards().size(); i++) {
-      add(SHARD + (i + 1), layout.shards().get(i).members(), all);
+      add(shard(i), layout.shards().get(i).members(), all);
     }
     add(CONFIG, layout.config(), all);
     return new Servers(List.copyOf(all));
+  }
+
+  /** The group of the shard with this index. */
+  public static String shard(int index) {
+    return SHARD + (index + 1);
   }
 
   /** Whether only a sharded store has such a target. */

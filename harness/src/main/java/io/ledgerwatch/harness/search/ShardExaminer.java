@@ -62,7 +62,12 @@ final class ShardExaminer {
   private boolean looked;
 
   /** A shard's log has an entry above one position, and at or below another. */
-  private record Entry(long after, long through) {}
+  private record Entry(long after, long through) {
+    /** Takes the last entry that the log has now, at or below this one. */
+    boolean isGone(long kept) {
+      return kept != ShardLogs.NO_PART && kept <= after;
+    }
+  }
 
   /**
    * The last entry of each shard.
@@ -146,7 +151,7 @@ final class ShardExaminer {
   private CompletableFuture<Boolean> judge(String copy, Sight old, List<Long> kept, Sight next) {
     List<Integer> back =
         IntStream.range(0, kept.size())
-            .filter(shard -> kept.get(shard) <= old.entries.get(shard).after)
+            .filter(shard -> old.entries.get(shard).isGone(kept.get(shard)))
             .boxed()
             .toList();
     if (back.isEmpty()) {
@@ -169,7 +174,7 @@ final class ShardExaminer {
         .thenApply(Collections::min)
         .thenCompose(
             after ->
-                each(kept.size(), shard -> logs.applied(copy, shard, after, through))
+                each(logs.names().size(), shard -> logs.applied(copy, shard, after, through))
                     .thenComposeAsync(
                         applied -> {
                           List<RecentReceipts.Place> seen =
@@ -224,7 +229,7 @@ final class ShardExaminer {
   }
 
   private CompletableFuture<Boolean> lacks(String copy, int shard, Entry entry) {
-    return logs.lastEntry(copy, shard, entry.through).thenApply(kept -> kept <= entry.after);
+    return logs.lastEntry(copy, shard, entry.through).thenApply(entry::isGone);
   }
 
   private CompletableFuture<Boolean> file(

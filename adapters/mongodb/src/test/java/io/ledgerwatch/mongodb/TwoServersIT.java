@@ -1,0 +1,68 @@
+package io.ledgerwatch.mongodb;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.ShardLayout;
+import io.ledgerwatch.api.kit.Retry;
+import io.ledgerwatch.testing.Link;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TwoServersIT {
+  @TempDir Path oneDir;
+  @TempDir Path otherDir;
+
+  @Test
+  void aSecondServerThatAnswersOnlyScansIsNoticed() throws IOException {
+    try (Mongod one = new Mongod(oneDir);
+        Mongod other = new Mongod(otherDir);
+        Link link = new Link(one.settings.endpoints().get(0));
+        Client client =
+            Client.toMembers(one.settings.at(List.of(link.endpoint())), Client.SLOW).get(0)) {
+      MongoMember member = new MongoMember(client);
+      assertThat(member.state().mayGoBack()).isFalse();
+
+      link.leadTo(other.settings.endpoints().get(0));
+      client.patient().find(Documents.between("", null), 1, Client.readConcern("local"));
+
+      assertThat(member.state().mayGoBack()).as("two servers took turns").isTrue();
+    }
+  }
+
+  @Test
+  void aHiddenMemberIsInACopyUnlessItIsDelayed() throws IOException {
+    try (Mongod primary = new Mongod(oneDir);
+        Mongod hidden = Mongod.inNoSetYet(otherDir)) {
+      String address = hidden.settings.endpoints().get(0);
+      String listed = ReplicaSet.ask(primary.client, "hello").getString("me").getValue();
+      ShardLayout.Shard shard = new ShardLayout.Shard("one", List.of(listed));
+      String reconfigure =
+          """
+          {replSetReconfig: {_id: 'one', version: 1, members: [{_id: 0, host: '%s'},
+            {_id: 1, host: '%s', hidden: true, priority: 0, votes: 0, secondaryDelaySecs: %d}]}, force: true}""";
+      primary.run(Client.ADMIN, reconfigure.formatted(listed, address, 0));
+      Retry.within(
+          Duration.ofMinutes(2),
+          "no secondary",
+          new ShardMember(hidden.client, new SeenChanges(0))::newest);
+
+      ShardLayout.Shard whole = HiddenMembers.addTo(shard, primary.settings);
+      ShardLayout layout = new ShardLayout(List.of(whole), List.of());
+      assertThat(IntStream.range(0, layout.copies()).mapToObj(layout::copy))
+          .containsExactly(List.of(listed), List.of(address));
+      assertThat(HiddenMembers.warnings(whole, primary.settings)).isEmpty();
+
+      primary.run(Client.ADMIN, reconfigure.formatted(listed, address, 3600));
+      assertThat(HiddenMembers.addTo(shard, primary.settings)).isEqualTo(shard);
+      assertThat(HiddenMembers.warnings(shard, primary.settings))
+          .singleElement()
+          .asString()
+          .contains(address, "is delayed");
+    }
+  }
+}
