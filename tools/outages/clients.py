@@ -17,6 +17,7 @@ from typing import Any
 PACE_SECONDS = 0.05
 PATIENCE_SECONDS = 1.0
 ACKNOWLEDGED = "acknowledged"
+TABLE = "CREATE DATABASE outside; CREATE TABLE outside.pulse (id CHAR(36) PRIMARY KEY)"
 
 _programs: set[subprocess.Popen[bytes]] = set()
 
@@ -67,9 +68,21 @@ def mariadb(member: Any) -> Iterator[None]:
     login = f"--socket={member['data_dir']}/data/server.sock", f"--user={getpass.getuser()}"
     command = _with_login(member, "mariadb", "--no-defaults", "-NBn", *login)
     if member["name"] == "member-1" and not Path(member["data_dir"], "data/outside").exists():
-        table = "CREATE DATABASE outside; CREATE TABLE outside.pulse (id CHAR(36) PRIMARY KEY)"
-        subprocess.run([*command, "-e", table], capture_output=True)
+        subprocess.run([*command, "-e", TABLE], capture_output=True)
     request = f"INSERT INTO outside.pulse VALUES (UUID()); SELECT '{ACKNOWLEDGED}';\n"
+    return _talk(command, request, PATIENCE_SECONDS)
+
+
+def mysql(member: Any) -> Iterator[None]:
+    """Its replicas have super_read_only, so they refuse even this login."""
+    host, port = member["address"].split(":")
+    login = f"--host={host}", f"--port={port}", "--user=admin"
+    command = _with_login(member, "mysql", "--no-defaults", "-NBn", "--force", *login)
+    if member["name"] == "member-1" and not Path(member["data_dir"], "data/outside").exists():
+        subprocess.run([*command, "-e", TABLE], capture_output=True)
+    request = f"""INSERT INTO outside.pulse VALUES (UUID());
+        SELECT IF(ROW_COUNT() = 1, '{ACKNOWLEDGED}', 'refused');
+        """
     return _talk(command, request, PATIENCE_SECONDS)
 
 
@@ -110,5 +123,5 @@ def reference(node: Any) -> Iterator[None]:
 
 
 OF_KIND: dict[str, Callable[[Any], Iterator[None]]] = {
-    client.__name__: client for client in (postgresql, mariadb, etcd, mongodb, reference)
+    client.__name__: client for client in (postgresql, mariadb, mysql, etcd, mongodb, reference)
 }
