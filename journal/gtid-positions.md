@@ -32,7 +32,7 @@ Refusing all blocks would make most teams restart their group. So a commit that 
 That leaves a run inconclusive if primaries are switched within 2,000 commits of a block's end and little follows.
 
 **A false alarm where all write.** A member whose applier was behind showed its own commit without an earlier, acknowledged one. MySQL allows that by default, and the audit's reads do not.
-Waiting in the reader's session leaves a gap between the wait and the snapshot, so the writers wait, with `BEFORE`. The price is that such a group is not tested at its default consistency.
+Waiting in the reader's session leaves a gap between the wait and the snapshot, so the writers wait, with `BEFORE`. [Now only heartbeats do](bugs/mysql-group-default-consistency.md).
 That was not enough: a transaction can wait for a lock after its turn, and then commit ahead of heartbeats that its member has not applied. `GroupSnapshots` throws such a snapshot away.
 
 ## Whom to write to

@@ -1,10 +1,13 @@
-# A group in which all write is not tested at its default consistency
+# A group in which all write was not tested at its default consistency
 
-**Found by** a model that read [this journal](../gtid-positions.md). **Still open.**
+**Found by** a model that read [this journal](../gtid-positions.md).
 
-**What was tried.** The writers' `BEFORE` was taken out, in the hope that `GroupSnapshots` is enough. Two runs with one slow applier passed. One in which each applier was held up in turn failed as a `wrong-read`; with `BEFORE` it passed.
-A member showed its own commit, and lacked one that had been acknowledged before that was sent. MySQL allows this, and the rule for reads does not.
+**Cause.** A member shows its own commit, and may lack one that was acknowledged before that was sent. MySQL allows this, and the rule for reads did not. So all writers used `BEFORE`.
 
-**What would fix it.** A way for a copy to say that it does not keep that order, which the readers and their evidence would have to follow.
+**What failed.** `BEFORE` was taken out, in the hope that `GroupSnapshots` is enough. A run in which each applier was held up in turn failed as a `wrong-read`.
 
-**Test.** `ReplicaArrangementTest`, expected to fail.
+**Fix.** An adapter can say of a commit that its member may show it early. Such a commit proves nothing about earlier ones on that member, and still does on the others. Heartbeats keep `BEFORE`, as snapshots are placed by them.
+
+**Tests.** `WorkerReadsTest.unlessItTookThoseItselfAndItsStoreShowsSuchCommitsEarly`, `MysqlGroupTest`.
+
+**Cost.** Through a `write_endpoint` the member is not known, so in such a group that one rule is not applied.

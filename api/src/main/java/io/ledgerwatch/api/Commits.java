@@ -29,6 +29,7 @@ public final class Commits {
   private final short[] members;
   private final long[] heardAt;
   private final boolean[] confined;
+  private final boolean[] early;
 
   public Commits(int transactions) {
     statuses = new Status[transactions];
@@ -36,6 +37,7 @@ public final class Commits {
     members = new short[transactions];
     heardAt = new long[transactions];
     confined = new boolean[transactions];
+    early = new boolean[transactions];
     Arrays.fill(members, (short) NO_MEMBER);
     Arrays.fill(statuses, Status.UNKNOWN);
   }
@@ -88,6 +90,25 @@ public final class Commits {
 
   public boolean wasConfined(int transaction) {
     return confined[transaction];
+  }
+
+  /**
+   * Optional. Says that the member which took a transaction may show it before it has applied what
+   * other members acknowledged earlier. Without {@link #sentTo}, that may be any member.
+   */
+  public void showsEarly(int transaction) {
+    early[transaction] = true;
+  }
+
+  /**
+   * Whether a member may show a transaction so. {@link #NO_MEMBER} is a follower, which any may
+   * feed.
+   */
+  public boolean mayShowEarly(int transaction, int member) {
+    return early[transaction]
+        && (members[transaction] == member
+            || member == NO_MEMBER
+            || members[transaction] == NO_MEMBER);
   }
 
   public void set(int transaction, Status status, long version) {

@@ -185,7 +185,10 @@ abstract class BinlogAdapter implements StoreAdapter {
         settings,
         (plain, on) ->
             new MariaSchema(database)
-                .create(on, OptionalLong.of(needs.accounts()), startNotes(on, database, nodes)));
+                .create(
+                    on,
+                    OptionalLong.of(needs.accounts()),
+                    startNotes(on, database, servers.get(0).options(), nodes)));
     return List.copyOf(warnings);
   }
 
@@ -290,11 +293,12 @@ abstract class BinlogAdapter implements StoreAdapter {
   }
 
   private Map<StartNote, String> startNotes(
-      Connection source, Database database, List<NodeSettings> nodes) throws SQLException {
+      Connection source, Database database, MariaOptions options, List<NodeSettings> nodes)
+      throws SQLException {
     List<String> ids = nodes.stream().map(node -> node.get("server_id")).toList();
     return Map.of(
         StartNote.COMMITS,
-        StartingCommits.note(source, product, ids),
+        StartingCommits.note(source, options, ids),
         StartNote.COLUMNS,
         StartingColumns.note(source, database));
   }

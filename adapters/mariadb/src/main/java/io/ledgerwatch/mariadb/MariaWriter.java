@@ -11,6 +11,7 @@ import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaOptions;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.ReplicationMode;
+import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
@@ -149,13 +150,32 @@ final class MariaWriter implements AutoCloseable {
                   answers.sentTo(transaction, node.index);
                 }
                 Runnable confined = () -> answers.confined(transaction);
-                return node.call(
-                        on -> attempt(on, bounds(node, on), steps, marker, outcome, confined))
-                    ? 1
-                    : 0;
+                Connections.Work<Boolean> attempt =
+                    on -> attempt(on, bounds(node, on), steps, marker, outcome, confined);
+                if (nodes.isMultiPrimary()) {
+                  answers.showsEarly(transaction);
+                  attempt = marker ? inTurn(attempt) : attempt;
+                }
+                return node.call(attempt) ? 1 : 0;
               });
     }
     return CompletableFuture.allOf(tries).handle((done, failure) -> answers);
+  }
+
+  /**
+   * A snapshot is placed by the heartbeat that it shows, so no member may show one before the
+   * commits that precede it. Transfers keep the server's own consistency, which is what is being
+   * tested.
+   */
+  private static Connections.Work<Boolean> inTurn(Connections.Work<Boolean> write) {
+    return on -> {
+      Sql.execute(
+          on,
+          "SET SESSION group_replication_consistency = IF(@@group_replication_consistency LIKE '%AFTER', @@group_replication_consistency, 'BEFORE')");
+      boolean committed = write.on(on);
+      Sql.execute(on, "SET SESSION group_replication_consistency = DEFAULT");
+      return committed;
+    };
   }
 
   CompletableFuture<Void> fill(KeyRange range, byte[] value) {

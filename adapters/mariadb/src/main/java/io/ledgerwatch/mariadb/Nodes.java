@@ -59,6 +59,10 @@ final class Nodes implements AutoCloseable {
     return nodes.get(choice.get(Math.floorMod(turn.getAndIncrement(), choice.size())));
   }
 
+  boolean isMultiPrimary() {
+    return targets.isMultiPrimary();
+  }
+
   /** The lowest of all nodes' answers. It fails while a node is away. */
   int leastOf(Connections.Work<Integer> question) {
     return nodes.stream().mapToInt(node -> node.connections.call(question)).min().orElseThrow();

@@ -10,7 +10,6 @@ import io.ledgerwatch.mariadb.replica.SourceChoice;
 import io.ledgerwatch.mariadb.replica.SourceWatch;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaServer;
-import io.ledgerwatch.mariadb.server.ReplicationMode;
 import io.ledgerwatch.mariadb.server.WriteTargets;
 import io.ledgerwatch.sql.Connections;
 import java.time.Duration;
@@ -95,20 +94,6 @@ final class ReplicaArrangement implements Arrangement {
                     .isPresent())
         .mapToObj(servers::get)
         .toList();
-  }
-
-  /**
-   * Where all members write, one that is behind would show its own commit before others that were
-   * acknowledged earlier. So it first applies what the group has committed.
-   */
-  @Override
-  public List<String> session(Purpose purpose) {
-    String inTurn =
-        """
-        SET SESSION group_replication_consistency = IF(@@group_replication_single_primary_mode
-          OR @@group_replication_consistency LIKE '%AFTER', @@group_replication_consistency, 'BEFORE')""";
-    boolean group = servers.get(0).options().replication() == ReplicationMode.GROUP;
-    return group && purpose == Purpose.WRITE ? List.of(inTurn) : List.of();
   }
 
   @Override

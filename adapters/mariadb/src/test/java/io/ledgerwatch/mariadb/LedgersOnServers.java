@@ -578,9 +578,6 @@ abstract class LedgersOnServers extends ReplicatedServers {
   }
 
   @Test
-  @KnownIssue(
-      value = "columns of one type that change places and back are confused in the rows between",
-      failsWith = "could not find the following elements:\\s+\\[\"\\S+ 101 102\"]")
   void soAreThoseThatChangePlacesAndBack() throws IOException {
     assertAnEditIsRead(
         TWO_OF_A_TYPE, "MODIFY balance bigint AFTER held", "MODIFY balance bigint AFTER id");

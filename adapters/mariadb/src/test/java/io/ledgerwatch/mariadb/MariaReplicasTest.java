@@ -12,6 +12,7 @@ import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,6 +56,16 @@ class MariaReplicasTest extends LedgersOnServers {
       })
   void hiddenColumnsAndRowsAreNoBalances(String rest) throws IOException {
     assertAnEditIsRead("(id bigint PRIMARY KEY, balance bigint" + rest, "ADD note int");
+  }
+
+  @Test
+  void aCommitThatOneMemberLostFromAVersionedTableIsMissingFromItsHistoryAlone() throws Exception {
+    sql(0, "ALTER TABLE ledgerwatch.account ADD SYSTEM VERSIONING");
+    try {
+      assertALossShows(List.of(), List.of(EDIT));
+    } finally {
+      sql(0, "ALTER TABLE ledgerwatch.account DROP SYSTEM VERSIONING");
+    }
   }
 
   @Test

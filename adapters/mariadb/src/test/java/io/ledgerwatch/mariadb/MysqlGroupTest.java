@@ -1,12 +1,15 @@
 package io.ledgerwatch.mariadb;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
+import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.mariadb.cluster.TendedCluster;
-import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.sql.Sql;
 import java.io.IOException;
@@ -15,6 +18,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,7 +27,7 @@ class MysqlGroupTest {
   private static final Duration LIMIT = ReplicatedServers.LIMIT;
 
   @Test
-  void whereAllWriteAMemberThatIsBehindNeitherWritesNorIsReadOutOfTurn(@TempDir Path dir)
+  void whereAllWriteAMemberThatIsBehindTakesTransfersButIsNotReadOutOfTurn(@TempDir Path dir)
       throws IOException, SQLException {
     StoreAdapter adapter = new MysqlAdapter();
     try (TendedCluster cluster =
@@ -45,6 +50,15 @@ class MysqlGroupTest {
       assertThatThrownBy(store.snapshots().orElseThrow().open("replica-2")::join)
           .hasMessageContaining("out of the group's order");
 
+      Commits early =
+          LongStream.range(0, 30)
+              .mapToObj(slot -> write(store, Keys.of(Keys.RECEIPTS, slot)))
+              .filter(answer -> answer.member(0) == 2)
+              .findFirst()
+              .orElseThrow();
+      assertThat(early.status(0)).isEqualTo(Commits.Status.COMMITTED);
+      assertThat(IntStream.range(0, 3).filter(member -> early.mayShowEarly(0, member)))
+          .containsExactly(2);
       Sql.execute(holder, "UNLOCK TABLES");
       TendedCluster.await(
           "the applier",
@@ -55,10 +69,15 @@ class MysqlGroupTest {
                   .isPresent());
       store.snapshots().orElseThrow().open("replica-2").join().close();
 
-      Arrangement group =
-          new ReplicaArrangement(cluster.servers(), Database.of(Product.MYSQL, cluster.settings));
-      Sql.execute(last, group.session(Arrangement.Purpose.WRITE).get(0));
-      assertThat(Sql.text(last, "SELECT @@group_replication_consistency")).contains("BEFORE");
+      assertThat(write(store, Keys.of(Keys.MARKERS, 1)).status(0))
+          .isEqualTo(Commits.Status.COMMITTED);
     }
+  }
+
+  private static Commits write(Store store, long key) {
+    Transactions batch = new Transactions(1);
+    batch.write(key, store.readLatest(new long[] {key}).join(), 0, "7".getBytes(UTF_8), 1);
+    batch.end();
+    return store.commit(batch).join();
   }
 }

@@ -18,7 +18,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,8 +68,9 @@ class MysqlReplicasTest extends LedgersOnServers {
     }
   }
 
-  @Test
-  void aSnapshotThatWaitsForASwapOfTablesShowsTheCopiedRows() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(ints = {4, 3})
+  void aSnapshotThatWaitsForASwapOfTablesShowsTheCopiedRows(int copied) throws SQLException {
     Database database = Database.of(product, settings);
     try (Connection reader = cluster.admin(0).connections(LIMIT).take();
         Connection tool = cluster.admin(0).connections(LIMIT).take()) {
@@ -89,26 +92,31 @@ class MysqlReplicasTest extends LedgersOnServers {
       TendedCluster.await(
           "the reader",
           () -> cluster.admin(0).once(LIMIT, on -> Sql.text(on, waiting)).isPresent());
-      Sql.execute(tool, "INSERT INTO next SELECT * FROM account");
+      Sql.execute(tool, "INSERT INTO next SELECT * FROM account WHERE id < " + copied);
       Sql.execute(tool, "RENAME TABLE account TO former, next TO account");
       Sql.execute(tool, "DROP TABLE former");
       Sql.execute(tool, "UNLOCK TABLES");
 
-      assertThat(count).succeedsWithin(LIMIT).isEqualTo(Optional.of("4"));
+      assertThat(count).succeedsWithin(LIMIT).isEqualTo(Optional.of(Integer.toString(copied)));
+      assertThat(Stream.of(0, 1, 2).map(this::accountsShown)).containsOnly(copied);
     }
   }
 
-  @Test
-  void gtidsThatAreOnlyDeclaredPurgedMoveNoPosition() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void gtidsThatAreOnlyDeclaredPurgedMoveNoPosition(boolean clonedSince) throws IOException {
+    if (clonedSince) {
+      cluster.wipe(1);
+      cluster.start(1);
+      cluster.awaitWell();
+    }
+    UUID gone = UUID.randomUUID();
     long before = newest(1);
     String history = store.state("replica-1").join().history();
     String first = sql(0, EDIT);
     long between = newest(1);
     for (int member = 2; member >= 0; member--) {
-      sql(
-          member,
-          "SET GLOBAL gtid_purged = '+dddddddd-dddd-dddd-dddd-dddddddddddd:1-3'",
-          "FLUSH LOCAL BINARY LOGS");
+      sql(member, "SET GLOBAL gtid_purged = '+" + gone + ":1-3'", "FLUSH LOCAL BINARY LOGS");
     }
     store.close();
     store = adapter.open(settings);

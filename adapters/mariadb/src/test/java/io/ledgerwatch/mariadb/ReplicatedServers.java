@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
@@ -18,6 +19,7 @@ import io.ledgerwatch.mariadb.cluster.TendedCluster;
 import io.ledgerwatch.mariadb.replica.GtidSet;
 import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.testing.Link;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +30,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -212,19 +216,88 @@ abstract class ReplicatedServers {
   void aMemberWhoseTablesAreLoadedAnewBeginsALife() {
     newest(1);
     String life = store.state("replica-1").join().life();
+
+    loadAnew("marker", "true");
+
+    assertThat(store.state("replica-1").join().life()).isNotEqualTo(life);
+  }
+
+  @Test
+  void aRowThatSuchALoadLeftOutIsMissingOnThatMemberAlone() {
+    newest(1);
+
+    loadAnew("account", "id <> 3");
+    loadAnew("marker", "true");
+
+    assertThat(Stream.of(0, 1, 2).map(this::accountsShown)).containsExactly(4, 3, 4);
+  }
+
+  @Test
+  void aCommitThatOneMemberLostAmongAddedColumnsIsMissingFromItsHistoryAlone() throws Exception {
+    String add = "ALTER TABLE ledgerwatch.account ADD ";
+    assertALossShows(
+        List.of(add + "a bigint FIRST", add + "b text"),
+        List.of(
+            add + "c bigint AFTER id",
+            EDIT,
+            "ALTER TABLE ledgerwatch.account DROP a, DROP b, DROP c"));
+  }
+
+  @Test
+  void soIsOneThatItLostBetweenXaTransactions() throws Exception {
+    assertALossShows(
+        List.of("XA START 'x'", EDIT, "XA END 'x'", "XA PREPARE 'x'", "XA ROLLBACK 'x'"),
+        List.of("XA START 'x'", EDIT, "XA END 'x'", "XA PREPARE 'x'", "XA COMMIT 'x'"));
+  }
+
+  /** The first replica passes over an edit between two pieces of work. The second has one more. */
+  void assertALossShows(List<String> earlier, List<String> later) throws Exception {
+    List<Long> starts = Stream.of(0, 1, 2).map(this::newest).toList();
+    String filter =
+        product.either(
+            "SET GLOBAL replicate_ignore_table = '%s'",
+            "CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = (%s)");
+    sql(0, earlier.toArray(String[]::new));
+    for (String ignored : List.of("ledgerwatch.account", "")) {
+      newest(1);
+      cluster.untended(
+          () -> sql(1, "STOP REPLICA SQL_THREAD", filter.formatted(ignored), "START REPLICA"));
+      if (!ignored.isEmpty()) {
+        // MariaDB does not log a commit that is filtered out, so another one marks its end.
+        sql(0, EDIT, "DROP VIEW IF EXISTS mysql.balances");
+      }
+    }
+    sql(0, later.toArray(String[]::new));
+
+    List<String> whole = history(0, starts.get(0));
+    assertThat(whole).map(change -> change.split(" ", 2)[1]).containsExactly("100 101", "101 102");
+    assertThat(history(2, starts.get(2))).isEqualTo(whole);
+    assertThat(history(1, starts.get(1))).containsExactly(whole.get(1).replace(" 101 ", " 100 "));
+  }
+
+  int accountsShown(int member) {
+    newest(member);
+    AtomicInteger rows = new AtomicInteger();
+    try (Snapshots.Snapshot snapshot =
+        store.snapshots().orElseThrow().open(BlockingStore.copyName(member)).join()) {
+      snapshot.scan(KeyRange.table(Keys.ACCOUNTS), page -> rows.addAndGet(page.size())).join();
+    }
+    return rows.get();
+  }
+
+  /** Replaces a table of the first replica by some of its rows, as the load of a dump does. */
+  private void loadAnew(String table, String kept) {
     sql(
         1,
         "SET sql_log_bin = 0",
         "SET @was = " + product.either("0", "@@super_read_only"),
         product.either("DO 0", "SET GLOBAL super_read_only = OFF"),
         "DO sleep(1.1)",
-        "CREATE TABLE ledgerwatch.loaded LIKE ledgerwatch.marker",
-        "INSERT INTO ledgerwatch.loaded SELECT * FROM ledgerwatch.marker",
-        "DROP TABLE ledgerwatch.marker",
-        "RENAME TABLE ledgerwatch.loaded TO ledgerwatch.marker",
+        "CREATE TABLE ledgerwatch.loaded LIKE ledgerwatch." + table,
+        "INSERT INTO ledgerwatch.loaded SELECT * FROM ledgerwatch." + table + " WHERE " + kept,
+        "DROP TABLE ledgerwatch." + table,
+        "RENAME TABLE ledgerwatch.loaded TO ledgerwatch." + table,
         product.either("DO 0", "SET GLOBAL super_read_only = @was"));
-
-    assertThat(store.state("replica-1").join().life()).isNotEqualTo(life);
   }
 
   @Test
@@ -263,7 +336,8 @@ abstract class ReplicatedServers {
         "DROP TABLE mysql.large");
     String gtid = sql(0, EDIT);
     List<String> endpoints = new ArrayList<>(settings.endpoints());
-    try (StallingLink link = new StallingLink(endpoints.get(0))) {
+    try (Link link = new Link(endpoints.get(0))) {
+      link.stallAfter(1_000_000);
       endpoints.set(0, link.endpoint());
       store.close();
       store =
@@ -271,7 +345,7 @@ abstract class ReplicatedServers {
 
       TendedCluster.await("the history", () -> catchThrowable(() -> history(0, before)) == null);
 
-      assertThat(link.stalled).isTrue();
+      assertThat(link.hasStalled()).isTrue();
       assertThat(history(0, before)).containsExactly(gtid + " 100 101");
     }
   }

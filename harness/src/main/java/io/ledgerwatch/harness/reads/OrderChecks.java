@@ -55,6 +55,7 @@ final class OrderChecks implements OrderedReads.Listener {
 
   private final Runnable notJudged;
   private final long rings;
+  private final List<String> members;
   private final List<OrderedReads> copies = new ArrayList<>();
 
   /** When each of the latest heartbeats was first shown; the newest first. */
@@ -70,6 +71,7 @@ final class OrderChecks implements OrderedReads.Listener {
     intents = new Intents(spec.bank());
     int nodes = spec.workerNodes().size();
     rings = (long) spec.slots() * Math.max(1, spec.workers() / nodes);
+    members = store.copies().stream().filter(copy -> !store.kind(copy).downstream()).toList();
     for (String name : store.copies()) {
       CopyCalls copy = new CopyCalls(store, name);
       if (store.kind(name).atomic() && !copy.hasOwnPast()) {
@@ -106,7 +108,8 @@ final class OrderChecks implements OrderedReads.Listener {
               slots,
               reached,
               receipts,
-              legs(batch, committed, slots, reached));
+              legs(batch, committed, slots, reached),
+              (copy, place) -> answers.mayShowEarly(committed[place], members.indexOf(copy)));
       copies.forEach(reads -> reads.add(done));
     }
     replyNanos = Math.min(LONGEST_REPLY_NANOS, loop.nanoTime() - sentAt);

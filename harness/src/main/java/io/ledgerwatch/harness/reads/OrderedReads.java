@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ final class OrderedReads {
    *
    * @param since a heartbeat that some copy showed before it was sent
    * @param legs a few, by the place of their transfer
+   * @param mayShowEarly whether a copy may show the transfer at a place before earlier ones
    */
   record Batch(
       long sentAt,
@@ -53,7 +55,8 @@ final class OrderedReads {
       Longs slots,
       Longs reached,
       List<Receipt> receipts,
-      Map<Integer, Leg> legs) {}
+      Map<Integer, Leg> legs,
+      BiPredicate<String, Integer> mayShowEarly) {}
 
   /** Is told what the reads show. */
   interface Listener {
@@ -81,7 +84,12 @@ final class OrderedReads {
 
   /** One slot that is read, perhaps with an account of its transfer. */
   private record Asked(
-      Watched watched, long slot, long reached, Receipt receipt, @Nullable Leg leg) {}
+      Watched watched,
+      long slot,
+      long reached,
+      Receipt receipt,
+      @Nullable Leg leg,
+      boolean mayShowEarly) {}
 
   /**
    * The rows are the slots, their accounts, the stale accounts and the heartbeat.
@@ -154,7 +162,13 @@ final class OrderedReads {
       for (int i = batch.slots.size() - 1; i >= 0; i -= step) {
         Leg leg = whole ? batch.legs.get(i) : null;
         asked.add(
-            new Asked(one, batch.slots.get(i), batch.reached.get(i), batch.receipts.get(i), leg));
+            new Asked(
+                one,
+                batch.slots.get(i),
+                batch.reached.get(i),
+                batch.receipts.get(i),
+                leg,
+                batch.mayShowEarly.test(copy.copy(), i)));
       }
     }
     return asked;
@@ -219,7 +233,7 @@ final class OrderedReads {
       long sentAt = asked.get(i).watched.batch.sentAt();
       if (reached(rows, i) < asked.get(i).reached) {
         lacking = i;
-      } else if (sentAt - lastSent > 0) {
+      } else if (sentAt - lastSent > 0 && !asked.get(i).mayShowEarly) {
         lastSent = sentAt;
       }
     }

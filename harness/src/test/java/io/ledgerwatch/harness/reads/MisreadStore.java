@@ -34,6 +34,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,6 +61,10 @@ public final class MisreadStore {
   public long latestAt = Long.MAX_VALUE;
 
   public boolean namesSources = true;
+
+  /** Is given each answer to a commit, and the transaction's place in it. */
+  public ObjIntConsumer<Commits> remark = (answers, transaction) -> {};
+
   public final Set<Promise> promises =
       EnumSet.of(Promise.SAME_POSITIONS, Promise.POSITION_IN_REPLY);
   public CopyKind kind = CopyKind.MEMBER;
@@ -188,6 +193,7 @@ public final class MisreadStore {
           t,
           holds ? Commits.Status.COMMITTED : Commits.Status.REFUSED,
           holds ? commit(written) : 0);
+      remark.accept(answers, t);
     }
     return answers;
   }

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What workers make of the reads on which they build. */
@@ -126,6 +127,26 @@ class WorkerReadsTest {
 
   @Test
   void aMemberMustNotHideACommitWhileItShowsLaterOnes() {
+    hideACommit();
+
+    assertFound(How.ORDER, "replica-1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "0, false"})
+  void unlessItTookThoseItselfAndItsStoreShowsSuchCommitsEarly(int taker, boolean legal) {
+    store.remark =
+        (answers, transaction) -> {
+          answers.sentTo(transaction, taker);
+          answers.showsEarly(transaction);
+        };
+
+    hideACommit();
+
+    assertThat(book.proven().isEmpty()).isEqualTo(legal);
+  }
+
+  private void hideACommit() {
     startWithNoPast();
     long hidden = store.newest() + 5;
     misreadReplica(
@@ -137,7 +158,6 @@ class WorkerReadsTest {
                 : asked,
         400);
     misreadReplica(MisreadStore.NONE, 500);
-    assertFound(How.ORDER, "replica-1");
   }
 
   @ParameterizedTest

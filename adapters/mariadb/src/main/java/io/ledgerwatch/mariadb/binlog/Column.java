@@ -16,8 +16,10 @@ import java.util.stream.IntStream;
  *
  * @param type as much of its type as both the catalog and a binlog tell
  * @param endsPeriod whether it says until when a row of a system-versioned table was current
+ * @param hidden whether the catalog leaves it out
  */
-public record Column(String name, String type, boolean unsigned, boolean endsPeriod) {
+public record Column(
+    String name, String type, boolean unsigned, boolean endsPeriod, boolean hidden) {
   private static final Map<Integer, String> TYPES =
       Map.of(
           ColumnType.TINY.getCode(),
@@ -40,6 +42,10 @@ public record Column(String name, String type, boolean unsigned, boolean endsPer
           "timestamp");
 
   private static final String OF_TABLE = " WHERE table_schema = ? AND table_name = ?";
+
+  Column(String name, String type, boolean unsigned, boolean endsPeriod) {
+    this(name, type, unsigned, endsPeriod, false);
+  }
 
   /**
    * In the order of a binlog's rows. MariaDB logs columns at the end that its catalog hides: a
@@ -69,13 +75,13 @@ public record Column(String name, String type, boolean unsigned, boolean endsPer
             + " AND table_type = 'SYSTEM VERSIONED'";
     if (columns.stream().noneMatch(Column::endsPeriod)
         && Sql.text(connection, versioned, database.name(), table).isPresent()) {
-      columns.add(new Column("row_start", "timestamp", false, false));
-      columns.add(new Column("row_end", "timestamp", false, true));
+      columns.add(new Column("row_start", "timestamp", false, false, true));
+      columns.add(new Column("row_end", "timestamp", false, true, true));
     }
     columns.addAll(
         Sql.list(
             connection,
-            row -> new Column("", type("bigint", row.getBoolean(1)), true, false),
+            row -> new Column("", type("bigint", row.getBoolean(1)), true, false, true),
             "SELECT max(nullable = 'YES') FROM information_schema.statistics"
                 + OF_TABLE
                 + " AND index_type = 'HASH' GROUP BY index_name",

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * @param mayWrite whether it has several targets, and names a table of the run's
  */
 public record LoggedStatement(Set<SqlTable> written, boolean mayWrite) {
-  private static final String NAME = "`(?:[^`]|``)++`|\"[^\"]++\"|[\\p{L}\\p{N}_$]++";
+  static final String NAME = "`(?:[^`]|``)++`|\"[^\"]++\"|[\\p{L}\\p{N}_$]++";
   private static final String TABLE =
       "(?:(?<db>" + NAME + ")\\s*+\\.\\s*+)?+(?<table>" + NAME + ")";
   private static final String MODIFIERS =

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 
 /**
  * A table's past around a place in a binlog, from the statements that altered it. Such a statement
- * says where a column goes and not where it was, so it only tells which known order still applies.
+ * says where a column goes and not where it was, so they are followed from the run's start.
  */
 record LoggedTablePast(
     Connections connections, Database database, SqlTable table, CommitReader.Place rows)
@@ -43,6 +43,28 @@ record LoggedTablePast(
   /** True, too, if the binlog no longer reaches back to the run's start. */
   @Override
   public boolean reorderedBefore() {
+    return sinceStart().map(this::mayReorder).orElse(true);
+  }
+
+  @Override
+  public Optional<List<String>> orderThen() {
+    Optional<ColumnOrder> start =
+        atStart().map(StartingColumns::keys).filter(keys -> !keys.isEmpty()).map(ColumnOrder::new);
+    return sinceStart()
+        .flatMap(
+            statements -> {
+              Optional<ColumnOrder> order = start;
+              for (String statement : statements) {
+                order =
+                    order.flatMap(
+                        known -> known.after(statement, database.name(), database.label(table)));
+              }
+              return order.map(ColumnOrder::keys);
+            });
+  }
+
+  /** The alterations from the run's start to the rows, if the binlog reaches back so far. */
+  private Optional<List<String>> sinceStart() {
     List<String> files = connections.call(Binlog::files);
     List<String> between = new ArrayList<>();
     long end = rows.offset();
@@ -51,12 +73,12 @@ record LoggedTablePast(
       Collections.reverse(statements);
       for (String statement : statements) {
         if (StartNote.COLUMNS.isMadeBy(statement, database)) {
-          return mayReorder(between);
+          return Optional.of(between);
         }
-        between.add(statement);
+        between.add(0, statement);
       }
     }
-    return true;
+    return Optional.empty();
   }
 
   @Override

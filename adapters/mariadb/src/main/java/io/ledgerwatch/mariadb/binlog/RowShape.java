@@ -12,6 +12,7 @@ import java.sql.Timestamp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -124,14 +125,16 @@ public record RowShape(
   }
 
   /**
-   * Types cannot tell two columns of one type apart. So today's columns are compared with those at
-   * the run's start, and if that leaves a doubt, the statements in the binlog say which apply.
+   * Types cannot tell two columns of one type apart, and such columns may have changed places, even
+   * there and back. So today's order holds only if no statement since the rows may have changed it.
+   * Otherwise the statements before them tell the order.
    */
   private static List<List<Integer>> byTypes(
       List<String> logged, List<Column> now, List<Integer> wanted, TablePast past) {
     List<List<Integer>> today = ways(logged, now.stream().map(Column::type).toList(), wanted);
+    Optional<StartingColumns> start = past.atStart();
     List<List<Integer>> atStart =
-        past.atStart().map(start -> ways(logged, start.types(), start.places())).orElse(List.of());
+        start.map(then -> ways(logged, then.types(), then.places())).orElse(List.of());
     List<List<Integer>> common =
         today.stream()
             .filter(
@@ -139,10 +142,45 @@ public record RowShape(
                     atStart.stream()
                         .anyMatch(other -> other.subList(0, 2).equals(way.subList(0, 2))))
             .toList();
-    if (atStart.isEmpty() || (atStart.size() == 1 && !common.isEmpty()) || !past.reorderedSince()) {
-      return common.isEmpty() ? today : common;
+    List<List<Integer>> asToday = common.isEmpty() ? today : common;
+    boolean typesTell = atStart.size() == 1 && !onlyIfUnique(common, logged).isEmpty();
+    if (start.isEmpty() || typesTell || !past.reorderedSince()) {
+      return asToday;
     }
-    return atStart.size() > 1 || past.reorderedBefore() ? List.of() : atStart;
+    return past.orderThen()
+        .map(keys -> inOrder(new ColumnOrder(keys), logged, now, wanted))
+        .orElseGet(
+            () ->
+                atStart.size() != 1 || past.reorderedBefore()
+                    ? onlyIfUnique(asToday, logged)
+                    : atStart);
+  }
+
+  /** The ways in which the id and the value each have a type that no other column has. */
+  private static List<List<Integer>> onlyIfUnique(List<List<Integer>> ways, List<String> logged) {
+    return ways.stream()
+        .filter(
+            way ->
+                way.stream()
+                    .limit(2)
+                    .allMatch(place -> Collections.frequency(logged, logged.get(place)) == 1))
+        .toList();
+  }
+
+  /** Hidden columns come after those that an order has. */
+  private static List<List<Integer>> inOrder(
+      ColumnOrder order, List<String> logged, List<Column> now, List<Integer> wanted) {
+    int shown = order.keys().size();
+    if (shown > logged.size()) {
+      return List.of();
+    }
+    boolean hasHiddenPeriod = logged.size() > shown && logged.get(shown).equals("timestamp");
+    List<Integer> places =
+        new ArrayList<>(wanted.stream().map(i -> order.placeOf(now.get(i).name())).toList());
+    if (hasHiddenPeriod) {
+      places.add(2, shown + 1);
+    }
+    return List.of(places);
   }
 
   /** Rows with no place for a period were logged while the table kept no past. */

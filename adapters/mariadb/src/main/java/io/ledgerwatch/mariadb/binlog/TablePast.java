@@ -20,4 +20,9 @@ public interface TablePast {
   default boolean reorderedSince() {
     return false;
   }
+
+  /** The keys of its {@link ColumnOrder} at those rows, if every statement before them is known. */
+  default Optional<List<String>> orderThen() {
+    return Optional.empty();
+  }
 }

@@ -212,12 +212,7 @@ public final class GtidLog implements Binlog {
         .map(StartingCommits::parse)
         .ifPresent(noted -> runStart = noted);
     Beginning found =
-        Beginning.read(
-            connection,
-            server.product(),
-            group(connection),
-            runStart,
-            last == null ? Reset.NONE : last.reset());
+        Beginning.read(connection, server.product(), group(connection), runStart, last);
     if (last != null && !last.identity().equals(found.identity())) {
       history.close();
     }

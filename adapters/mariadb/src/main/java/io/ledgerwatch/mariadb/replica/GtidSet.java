@@ -135,6 +135,14 @@ public final class GtidSet {
     return !Collections.disjoint(origins.keySet(), other.origins.keySet());
   }
 
+  /** Whether the first commit of one of its origins directly follows a commit of another set. */
+  boolean goesOnFrom(GtidSet other) {
+    return origins.entrySet().stream()
+        .filter(origin -> !origin.getValue().isEmpty())
+        .anyMatch(
+            origin -> other.contains(new Gtid(origin.getKey(), origin.getValue().firstKey() - 1)));
+  }
+
   /** The lowest number from this one on that the set lacks. */
   long firstLacking(Gtid from) {
     Map.Entry<Long, Long> below = intervals(from.origin()).floorEntry(from.number());

@@ -46,11 +46,6 @@ public record MemberRole(
                 .filter(ReplicaChannel::receives)
                 .toList();
     GtidSet executed = GtidSet.executed(connection, product);
-    String origin =
-        group
-            ? "lower(@@group_replication_group_name), ':'"
-            : product.either(
-                "@@global.gtid_domain_id, '-', @@global.server_id, '-'", "@@server_uuid, ':'");
     return Sql.list(
             connection,
             row ->
@@ -62,8 +57,19 @@ public record MemberRole(
                     channels.stream().map(ReplicaChannel::source).collect(Collectors.toSet()),
                     channels.stream().anyMatch(ReplicaChannel::applies),
                     executed),
-            "SELECT @@global.server_id, concat(" + origin + "), @@read_only")
+            "SELECT @@global.server_id, " + origin(options) + ", @@read_only")
         .get(0);
+  }
+
+  /** The expression that gives a member's {@link #origin}. */
+  static String origin(MariaOptions options) {
+    return options.replication() == ReplicationMode.GROUP
+        ? "concat(lower(@@group_replication_group_name), ':')"
+        : options
+            .product()
+            .either(
+                "concat(@@global.gtid_domain_id, '-', @@global.server_id, '-')",
+                "concat(@@server_uuid, ':')");
   }
 
   public boolean follows(MemberRole other) {

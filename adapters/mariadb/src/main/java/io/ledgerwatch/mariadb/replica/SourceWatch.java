@@ -26,6 +26,7 @@ public final class SourceWatch implements WriteTargets {
   private final CountDownLatch firstAnswers;
   private final AtomicBoolean started = new AtomicBoolean();
   private volatile List<Integer> writers = List.of();
+  private volatile boolean multiPrimary;
 
   public SourceWatch(List<MariaServer> servers) {
     this.servers = servers;
@@ -48,6 +49,11 @@ public final class SourceWatch implements WriteTargets {
     }
     List<Integer> known = writers;
     return known.isEmpty() ? choice.writers() : known;
+  }
+
+  @Override
+  public boolean isMultiPrimary() {
+    return multiPrimary || now().size() > 1;
   }
 
   @Override
@@ -78,6 +84,9 @@ public final class SourceWatch implements WriteTargets {
     synchronized (this) {
       // The first to answer may be a source that has been replaced.
       writers = firstAnswers.getCount() > 0 ? List.of() : choice.writers();
+      if (writers.size() > 1) {
+        multiPrimary = true;
+      }
     }
   }
 }

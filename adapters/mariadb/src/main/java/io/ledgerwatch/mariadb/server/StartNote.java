@@ -31,12 +31,12 @@ public enum StartNote {
 
   /** The end of its column's definition. Empty if it has no text that a comment can hold. */
   public String clause(Map<StartNote, String> texts) {
-    String comment = opening + texts.get(this);
-    return texts.containsKey(this)
-            && comment.length() <= LONGEST_COMMENT
-            && PLAIN.matcher(comment).matches()
-        ? " COMMENT '" + comment + "'"
-        : "";
+    String text = texts.get(this);
+    return text != null && canHold(text) ? " COMMENT '" + opening + text + "'" : "";
+  }
+
+  public boolean canHold(String text) {
+    return opening.length() + text.length() <= LONGEST_COMMENT && PLAIN.matcher(text).matches();
   }
 
   public Optional<String> read(Connection connection, Database database) throws SQLException {

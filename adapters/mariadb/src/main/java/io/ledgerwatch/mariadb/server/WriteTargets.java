@@ -7,6 +7,11 @@ public interface WriteTargets extends AutoCloseable {
   /** Their places among the endpoints. */
   List<Integer> now();
 
+  /** Whether they are those of a MySQL group in which all write, or did so a while ago. */
+  default boolean isMultiPrimary() {
+    return false;
+  }
+
   /** A call to a member has failed. */
   default void failed(int member) {}
 

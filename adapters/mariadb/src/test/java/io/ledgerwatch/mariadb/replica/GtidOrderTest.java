@@ -89,6 +89,27 @@ class GtidOrderTest {
   }
 
   @Test
+  void aCommitThatOneMemberLostBetweenTwoSwitchesIsMissingFromItsHistoryAlone() {
+    List<List<String>> histories = new ArrayList<>();
+    for (long[] ofTheSecond :
+        List.of(new long[] {1_000_001, 1_000_002, 1_000_003}, new long[] {1_000_001, 1_000_003})) {
+      positions.clear();
+      open("g:1-10", ONE_PRIMARY);
+      order.madeBy(2, 0);
+      log("g:", ofTheSecond);
+      order.madeBy(1, 0);
+      log("g:", 11);
+      idle(3);
+      histories.add(names());
+    }
+
+    assertThat(histories)
+        .containsExactly(
+            List.of("g:1000001", "g:1000002", "g:1000003", "g:11"),
+            List.of("g:1000001", "g:1000003", "g:11"));
+  }
+
+  @Test
   void aFileThatBeginsAmongSwappedCommitsGivesThePositionsOfAWholeStream() {
     open("g:1-10:12", ONE_PRIMARY);
     log("g:", 13);

@@ -3,13 +3,22 @@ package io.ledgerwatch.mariadb.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.mariadb.binlog.Gtid;
+import io.ledgerwatch.mariadb.server.StartNote;
 import io.ledgerwatch.testing.KnownIssue;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class StartingCommitsTest {
   private static final String AT_START = "a:1-10,b:1-5";
+  private static final String CLONE = "a:1-90,b:1-5";
 
   @ParameterizedTest
   @CsvSource(
@@ -25,11 +34,57 @@ class StartingCommitsTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "GTIDs that are added to gtid_purged after a clone in mid-run shift its positions",
-      failsWith = "declared after a clone.*but was: 0L")
   void gtidsThatAreDeclaredAfterACloneDoNotCount() {
-    assertThat(declared("a:1-90,b:1-5,x:1-3")).as("declared after a clone").isEqualTo(3);
+    assertThat(look(Unlogged.NONE, "a:1-90,b:1-9,x:1-3", "a:91-99", CLONE).declared().size())
+        .as("declared after a clone")
+        .isEqualTo(7);
+  }
+
+  @Test
+  void withNoRecordOfTheCloneAnEarlierLookTells() {
+    Unlogged earlier = look(Unlogged.NONE, CLONE, "a:91", "");
+
+    assertThat(look(earlier, CLONE + ",x:1-3", "a:91-99", "").declared().size()).isEqualTo(3);
+  }
+
+  @Test
+  @KnownIssue(
+      value =
+          "only a process that saw a member before can tell what its dump brought from what was declared",
+      failsWith = "declared after a dump.*but was: 0L")
+  void soDoesANewProcess() {
+    assertThat(look(Unlogged.NONE, CLONE + ",x:1-3", "a:91-99", "").declared().size())
+        .as("declared after a dump")
+        .isEqualTo(3);
+  }
+
+  @Test
+  void whatALaterDumpBroughtIsNotDeclared() {
+    Unlogged earlier = look(Unlogged.NONE, CLONE, "a:91", CLONE);
+
+    assertThat(look(earlier, "a:1-200,b:1-5", "a:201", CLONE).copied().size()).isEqualTo(205);
+  }
+
+  @Test
+  void aClusterThatHasHadManySourcesIsNotedByItsLast() {
+    String former =
+        IntStream.range(0, 60)
+            .mapToObj(i -> new UUID(0, i) + ":1-99")
+            .collect(Collectors.joining(","));
+    String note = StartingCommits.note(former + ",a:1-10", "a:", List.of("1", "2"));
+    ToLongFunction<String> counted =
+        unlogged ->
+            Unlogged.NONE
+                .then(
+                    GtidSet.parse(unlogged),
+                    GtidSet.parse(unlogged + ",a:1-50"),
+                    StartingCommits.parse(note),
+                    Optional.empty())
+                .copied()
+                .size();
+
+    assertThat(StartNote.COMMITS.clause(Map.of(StartNote.COMMITS, note))).contains("a:1-10");
+    assertThat(counted.applyAsLong(former + ",x:1-3")).isEqualTo(counted.applyAsLong(former));
   }
 
   @Test
@@ -44,8 +99,14 @@ class StartingCommitsTest {
   }
 
   private static long declared(String unlogged) {
-    return StartingCommits.parse(AT_START)
-        .declared(GtidSet.parse(unlogged), GtidSet.parse(AT_START + "," + unlogged))
-        .size();
+    return look(Unlogged.NONE, unlogged, AT_START, "").declared().size();
+  }
+
+  private static Unlogged look(Unlogged earlier, String unlogged, String logged, String cloned) {
+    return earlier.then(
+        GtidSet.parse(unlogged),
+        GtidSet.parse(unlogged + "," + logged),
+        StartingCommits.parse(AT_START),
+        Optional.of(cloned).filter(text -> !text.isEmpty()).map(GtidSet::parse));
   }
 }
