@@ -53,6 +53,11 @@ public class ForwardingStore implements Store {
   }
 
   @Override
+  public Optional<AbandonedLogs> abandonedLogs() {
+    return inner.abandonedLogs();
+  }
+
+  @Override
   public Optional<Drops> drops(String copy) {
     return inner.drops(copy);
   }

@@ -92,6 +92,11 @@ public interface Store extends AutoCloseable {
     return Optional.empty();
   }
 
+  /** Former leaders' logs. They name a commit that was lost unread, if its reply did not. */
+  default Optional<AbandonedLogs> abandonedLogs() {
+    return Optional.empty();
+  }
+
   /** What the store promises. */
   default Set<Promise> promises() {
     return Set.of(Promise.SAME_POSITIONS, Promise.POSITION_IN_REPLY);

@@ -1,5 +1,7 @@
 package io.ledgerwatch.mariadb;
 
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.mariadb.binlog.Binlog;
 import io.ledgerwatch.mariadb.binlog.Gtid;
 import io.ledgerwatch.mariadb.server.MariaServer;
@@ -9,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Consumer;
 
 /** All that depends on how a cluster's members get one another's commits. */
 interface Arrangement {
@@ -38,6 +41,9 @@ interface Arrangement {
 
   /** Opens a member's history. Those of one arrangement may ask one another. */
   Binlog binlog(String copy, MariaServer server, Connections connections);
+
+  /** Does what {@link io.ledgerwatch.api.AbandonedLogs#changes} describes, and blocks meanwhile. */
+  default void readAbandoned(KeyRange range, long after, Consumer<Changes> pages) {}
 
   /** The commit at a position, if a member can still tell. */
   Optional<Gtid> gtid(long position);

@@ -1,5 +1,6 @@
 package io.ledgerwatch.mariadb;
 
+import io.ledgerwatch.api.AbandonedLogs;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyState;
@@ -49,6 +50,8 @@ final class MariaStore implements Store {
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
 
   private final Map<String, Copy> copies = new LinkedHashMap<>();
+  private final Pool abandoned = new Pool("abandoned-binlog", 1, READ_LIMIT);
+  private final Arrangement cluster;
   private final Database database;
   private final MariaWriter writer;
   private final Reads reads;
@@ -68,6 +71,7 @@ final class MariaStore implements Store {
   }
 
   MariaStore(Arrangement cluster, StoreSettings settings, CopyKind.History history) {
+    this.cluster = cluster;
     List<MariaServer> servers = cluster.servers();
     database = Database.of(servers.get(0).product(), settings);
     writer = new MariaWriter(cluster, database, settings.style());
@@ -187,6 +191,15 @@ final class MariaStore implements Store {
   }
 
   @Override
+  public Optional<AbandonedLogs> abandonedLogs() {
+    return history()
+        .map(
+            any ->
+                (range, after, pages) ->
+                    abandoned.run(() -> cluster.readAbandoned(range, after, pages)));
+  }
+
+  @Override
   public List<OwnTotal> ownTotals() {
     return SqlTotals.of(this, name -> reads.dialect());
   }
@@ -209,6 +222,7 @@ final class MariaStore implements Store {
   @Override
   public void close() {
     writer.close();
+    abandoned.close();
     for (Copy copy : copies.values()) {
       copy.reads.close();
       copy.history.close();

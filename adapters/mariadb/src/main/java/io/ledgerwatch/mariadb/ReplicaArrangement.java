@@ -1,7 +1,10 @@
 package io.ledgerwatch.mariadb;
 
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.mariadb.binlog.Gtid;
+import io.ledgerwatch.mariadb.replica.AbandonedBinlogs;
 import io.ledgerwatch.mariadb.replica.GtidLog;
 import io.ledgerwatch.mariadb.replica.GtidSet;
 import io.ledgerwatch.mariadb.replica.MemberRole;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A source with its replicas, or one of MySQL's replication groups. */
@@ -106,6 +110,14 @@ final class ReplicaArrangement implements Arrangement {
     return new GtidLog(copy, server, servers, connections, database, reigns);
   }
 
+  /** A group's positions do not follow the order of a member's binlog. */
+  @Override
+  public void readAbandoned(KeyRange range, long after, Consumer<Changes> pages) {
+    if (servers.stream().noneMatch(one -> one.options().replication() == ReplicationMode.GROUP)) {
+      new AbandonedBinlogs(range, after, pages, reigns).read(servers, database);
+    }
+  }
+
   @Override
   public Optional<Gtid> gtid(long position) {
     for (int i = 0;
@@ -120,6 +132,10 @@ final class ReplicaArrangement implements Arrangement {
         Thread.currentThread().interrupt();
         break;
       }
+    }
+    if (Reigns.mayBeCommit(position) && reigns.at(position).isEmpty()) {
+      // Reading a saved binlog notes its reigns, of which no member may have a commit now.
+      readAbandoned(new KeyRange(0, 0), AbandonedBinlogs.wellBefore(position), page -> {});
     }
     return reigns.at(position);
   }

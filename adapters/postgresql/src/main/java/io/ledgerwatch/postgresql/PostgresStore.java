@@ -1,5 +1,6 @@
 package io.ledgerwatch.postgresql;
 
+import io.ledgerwatch.api.AbandonedLogs;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyState;
@@ -25,6 +26,7 @@ import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.postgresql.client.Subscription;
+import io.ledgerwatch.postgresql.history.AbandonedWal;
 import io.ledgerwatch.postgresql.history.Continuity;
 import io.ledgerwatch.postgresql.history.SlotPins;
 import io.ledgerwatch.postgresql.history.WalHistory;
@@ -50,6 +52,7 @@ final class PostgresStore implements Store {
   private final PrimaryWriter writer;
   private final Filler filler;
   private final WalHistory history;
+  private final AbandonedWal abandoned;
   private final SlotPins pins;
   private final ApplyErrors applyErrors;
 
@@ -73,6 +76,7 @@ final class PostgresStore implements Store {
     writer = new PrimaryWriter(members, options, settings.style());
     filler = new Filler(members);
     history = new WalHistory(members, !settings.owned());
+    abandoned = new AbandonedWal(members);
     pins = new SlotPins(members, options.walBudgetBytes(), settings.owned());
   }
 
@@ -201,6 +205,11 @@ final class PostgresStore implements Store {
   }
 
   @Override
+  public Optional<AbandonedLogs> abandonedLogs() {
+    return history().map(any -> abandoned);
+  }
+
+  @Override
   public Optional<Pins> pins() {
     return history().map(any -> pins);
   }
@@ -210,6 +219,7 @@ final class PostgresStore implements Store {
     writer.close();
     filler.close();
     history.close();
+    abandoned.close();
     pins.close();
     for (Copy copy : copies.values()) {
       copy.questions.close();

@@ -3,9 +3,11 @@ package io.ledgerwatch.postgresql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
+import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
@@ -14,6 +16,9 @@ import io.ledgerwatch.api.Values;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.awaitility.core.ConditionFactory;
 
 /** A store's calls, in the short forms that tests need. */
@@ -65,15 +70,13 @@ record Bank(Store store) implements AutoCloseable {
   record Change(long version, long key, String before, String after) {}
 
   List<Change> changes(String copy, long after) {
+    RowHistory history = store.history().orElseThrow();
+    return listed(pages -> history.changes(copy, KeyRange.ALL, after, newest(copy), pages));
+  }
+
+  static List<Change> listed(Function<Consumer<Changes>, CompletableFuture<Void>> read) {
     List<Change> all = new ArrayList<>();
-    store
-        .history()
-        .orElseThrow()
-        .changes(
-            copy,
-            KeyRange.ALL,
-            after,
-            newest(copy),
+    read.apply(
             page -> {
               for (int i = 0; i < page.size(); i++) {
                 all.add(

@@ -81,6 +81,11 @@ final class TestCluster implements AutoCloseable {
     local.failover(settings);
   }
 
+  void stopTending() throws InterruptedException {
+    tending.shutdown();
+    tending.awaitTermination(1, TimeUnit.MINUTES);
+  }
+
   void start(int member) throws IOException {
     Files.createDirectories(members.get(member).dataDir());
     processes[member] =

@@ -22,7 +22,6 @@ import io.ledgerwatch.postgresql.client.Lsn;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.sql.Sql;
-import io.ledgerwatch.testing.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -538,26 +537,6 @@ class UpkeepTest extends OnASharedServer {
       try (Snapshots.Snapshot now = run.bank.store().snapshots().get().open("primary").join()) {
         assertThat(now.comparePaths().join()).isNotEmpty();
       }
-    }
-  }
-
-  @Test
-  @KnownIssue(
-      value = "a reply has no LSN, so a commit that is lost before it is decoded has only bounds",
-      failsWith =
-          "actual:\\s+\\[[1-9][0-9]*L]\\s+to contain exactly \\(and in same order\\):\\s+\\[0L]")
-  void aReplyNamesItsCommit() {
-    try (Run run = new Run("named")) {
-      long start = run.bank.newest("primary");
-      Transactions batch = new Transactions(1);
-      Bank.write(batch, 1, null, "5");
-      batch.end();
-
-      long version = run.bank.store().commit(batch).join().version(0);
-
-      assertThat(soon().until(() -> run.bank.changes("primary", start), Objects::nonNull))
-          .extracting(Change::version)
-          .containsExactly(version);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.node;
 
+import io.ledgerwatch.api.AbandonedLogs;
 import io.ledgerwatch.api.ChangeStream;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CheckQuery;
@@ -108,6 +109,12 @@ final class CutOffStore extends ForwardingStore {
             inner ->
                 (copy, range, after, through, pages) ->
                     call(() -> inner.changes(copy, range, after, through, pages)));
+  }
+
+  @Override
+  public Optional<AbandonedLogs> abandonedLogs() {
+    return super.abandonedLogs()
+        .map(inner -> (range, after, pages) -> call(() -> inner.changes(range, after, pages)));
   }
 
   @Override

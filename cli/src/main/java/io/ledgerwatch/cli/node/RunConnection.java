@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.node;
 
+import io.ledgerwatch.api.AbandonedLogs;
 import io.ledgerwatch.api.FollowedLog;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.RowHistory;
@@ -159,6 +160,11 @@ public final class RunConnection implements AutoCloseable {
 
     @Override
     public Optional<RowHistory> history() {
+      return Optional.empty();
+    }
+
+    @Override
+    public Optional<AbandonedLogs> abandonedLogs() {
       return Optional.empty();
     }
   }

@@ -125,7 +125,13 @@ record LastCommits(Loop loop, Auditors auditors, Ledger ledger) {
 
   private static Map<TransferId, Long> positions(Capture capture, Predicate<TransferId> wanted) {
     Map<TransferId, Long> positions = new HashMap<>();
-    Changes changes = capture.changesIn(KeyRange.ALL);
+    addPositions(capture.changesIn(KeyRange.ALL), wanted, positions);
+    return positions;
+  }
+
+  /** Adds where each wanted transfer's receipt was first written. */
+  static void addPositions(
+      Changes changes, Predicate<TransferId> wanted, Map<TransferId, Long> positions) {
     for (int i = 0; i < changes.size(); i++) {
       Receipt receipt = Receipt.read(changes.after(), i);
       if (receipt != null && !receipt.fences()) {
@@ -136,6 +142,5 @@ record LastCommits(Loop loop, Auditors auditors, Ledger ledger) {
         }
       }
     }
-    return positions;
   }
 }

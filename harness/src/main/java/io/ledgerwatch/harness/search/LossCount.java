@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.LostAmounts;
 import io.ledgerwatch.audit.Outcome;
@@ -50,6 +51,7 @@ final class LossCount {
   private final Bank bank;
   private final int slots;
   private final Due due;
+  private final Map<Long, Long> dueBelow;
 
   /** For each stream, what each of its slots has {@link Receipt#reached}. */
   private final Map<Long, long[]> reached;
@@ -73,6 +75,9 @@ final class LossCount {
     this.slots = slots;
     this.due = due;
     this.reached = reached;
+    // A stream that was not named when the slots were read is retired, or else has opened since.
+    dueBelow = new HashMap<>(due.decided());
+    audit.ledger().decided().keySet().forEach(stream -> dueBelow.putIfAbsent(stream, 0L));
     counted = ledger.lost(reached, due.decided());
   }
 
@@ -83,6 +88,18 @@ final class LossCount {
         .thenCompose(found -> orSettledEarlier(found, looks))
         .thenCompose(this::bounded)
         .thenApply(found -> found.map(one -> asFiled(one, filed)));
+  }
+
+  /** The last resort for a loss with no known start is the log of the leader that made it. */
+  CompletableFuture<Optional<Found>> withStart(Optional<Found> found, AbandonedCommits abandoned) {
+    if (found.isEmpty()) {
+      return CompletableFuture.completedFuture(found);
+    }
+    Exhibit.Fork fork = due.known().fork();
+    Heartbeat survivor = fork == null ? audit.windows().verified().heartbeat() : fork.builtOn();
+    return abandoned
+        .withStart(found.get(), survivor.floor(), this::isLost, this::isDue)
+        .thenApply(Optional::of);
   }
 
   /**
@@ -208,6 +225,11 @@ final class LossCount {
         .map(first -> new Found(first, position.applyAsLong(first), lost.size() == 1, totals));
   }
 
+  /** A receipt may be newer than the read of the slots, so only what was due by then counts. */
+  private boolean isDue(TransferId id) {
+    return id.sequence() < dueBelow.getOrDefault(id.stream(), Long.MAX_VALUE);
+  }
+
   private boolean isLost(TransferId id) {
     return isLost(reached, id);
   }
@@ -244,18 +266,8 @@ final class LossCount {
   }
 
   private CompletableFuture<Optional<Found>> find() {
-    // The kept receipts may be newer than the read of the slots, so only those that were due by
-    // then count. A stream that was not named then is retired, or else has opened since.
-    Map<Long, Long> dueBelow = new HashMap<>(due.decided());
-    audit.ledger().decided().keySet().forEach(stream -> dueBelow.putIfAbsent(stream, 0L));
     Optional<RecentReceipts.Place> seen =
-        audit
-            .ledger()
-            .past()
-            .firstLost(
-                id ->
-                    id.sequence() < dueBelow.getOrDefault(id.stream(), Long.MAX_VALUE)
-                        && isLost(id));
+        audit.ledger().past().firstLost(id -> isDue(id) && isLost(id));
     List<TransferId> wanted =
         Stream.concat(
                 seen.stream().map(RecentReceipts.Place::id),

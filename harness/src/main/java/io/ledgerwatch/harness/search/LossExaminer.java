@@ -33,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -80,6 +81,7 @@ final class LossExaminer {
   private final int slots;
   private final SlotReader reader;
   private final Executor slowWork;
+  private final AbandonedCommits abandoned;
   private @Nullable TransferId firstSeen;
 
   /** What was known before the last look that came to a result, and whether the log gave all. */
@@ -105,6 +107,7 @@ final class LossExaminer {
     this.auditors = auditors;
     this.layout = auditors.layout();
     this.ledger = ledger;
+    abandoned = new AbandonedCommits(loop, store, auditors.patience(), ledger);
     this.audit = audit;
     this.keeper = keeper;
     this.slots = slots;
@@ -312,15 +315,12 @@ final class LossExaminer {
                 LossCount.keptBy(holders, List.copyOf(members.values()), slots),
                 due);
     LossCount count = counts.apply(fork == null ? 1 : (members.size() + 1) / 2);
-    return count
-        .first(looks, keeper.facts().loss())
+    return first(count, looks)
         .thenCompose(
             found ->
                 found.isPresent() || fork == null
                     ? CompletableFuture.completedFuture(found)
-                    : counts
-                        .apply(members.size())
-                        .first(looks, keeper.facts().loss())
+                    : first(counts.apply(members.size()), looks)
                         .thenApply(some -> some.filter(one -> mayFollow(one, fork))))
         .thenCompose(
             found -> {
@@ -347,6 +347,12 @@ final class LossExaminer {
                               fork,
                               since));
             });
+  }
+
+  private CompletableFuture<Optional<Found>> first(LossCount count, List<Look> looks) {
+    return count
+        .first(looks, keeper.facts().loss())
+        .thenCompose(found -> count.withStart(found, abandoned));
   }
 
   private static boolean mayFollow(Found found, Exhibit.Fork fork) {
@@ -492,7 +498,9 @@ final class LossExaminer {
       boolean everyCopy =
           seen.stream().filter(slot -> slot.current() || holds.test(slot)).count()
               == layout.copies().size();
-      looked(then, exact, everyCopy);
+      if (!abandoned.isReading()) {
+        looked(then, exact, everyCopy);
+      }
     }
   }
 

@@ -54,6 +54,21 @@ final class EventDecoder {
         : OptionalLong.empty();
   }
 
+  /** The next event of a stream, or no bytes at its end. */
+  static byte[] next(InputStream events) throws IOException {
+    byte[] header = events.readNBytes(HEADER_BYTES);
+    if (header.length == 0) {
+      return header;
+    }
+    int length = header.length < HEADER_BYTES ? 0 : field(header, LENGTH_AT);
+    if (length < HEADER_BYTES || length > Runtime.getRuntime().maxMemory() / 4) {
+      throw new IOException("an event of " + length + " bytes");
+    }
+    byte[] event = Arrays.copyOf(header, length);
+    new DataInputStream(events).readFully(event, HEADER_BYTES, length - HEADER_BYTES);
+    return event;
+  }
+
   private static int field(byte[] header, int at) {
     return ByteBuffer.wrap(header).order(ByteOrder.LITTLE_ENDIAN).getInt(at);
   }
@@ -85,11 +100,7 @@ final class EventDecoder {
         new ZstdInputStream(
             new java.io.ByteArrayInputStream(payload, payload.length - fields.available(), size),
             RecyclingBufferPool.INSTANCE)) {
-      for (byte[] header = events.readNBytes(HEADER_BYTES);
-          header.length > 0;
-          header = events.readNBytes(HEADER_BYTES)) {
-        byte[] event = Arrays.copyOf(header, field(header, LENGTH_AT));
-        new DataInputStream(events).readFully(event, HEADER_BYTES, event.length - HEADER_BYTES);
+      for (byte[] event = next(events); event.length > 0; event = next(events)) {
         commits.addAll(decode(inner, event));
       }
     }

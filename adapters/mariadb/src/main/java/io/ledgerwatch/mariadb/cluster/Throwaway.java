@@ -6,6 +6,7 @@ import io.ledgerwatch.api.LocalCluster.Member;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.ClusterKeys;
 import io.ledgerwatch.api.kit.ConfigurableCluster;
+import io.ledgerwatch.api.kit.LogFolder;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaOptions;
 import io.ledgerwatch.mariadb.server.MariaServer;
@@ -13,6 +14,7 @@ import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.mariadb.server.ReplicationMode;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -84,7 +86,9 @@ public final class Throwaway implements ConfigurableCluster {
 
   @Override
   public Map<String, String> loginOptions() {
-    return Objects.requireNonNull(keys).loginOptions();
+    Map<String, String> options = new HashMap<>(Objects.requireNonNull(keys).loginOptions());
+    options.put(LogFolder.OPTION, String.valueOf(keys.folder().getParent()));
+    return options;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.ledgerwatch.mariadb.server;
 
+import io.ledgerwatch.api.kit.LogFolder;
 import io.ledgerwatch.api.kit.Options;
 import java.util.List;
 import java.util.Locale;
@@ -34,6 +35,7 @@ public record MariaOptions(
             "failover_after",
             "diverged",
             "binary",
+            LogFolder.OPTION,
             "provider",
             Options.WRITE_ENDPOINT,
             "setup",
@@ -46,7 +48,9 @@ public record MariaOptions(
             "fresh_reads",
             "in_flight",
             "atomic");
-    all.writeEndpoint(); // It refuses a bad value.
+    // Each of these refuses a bad value.
+    all.writeEndpoint();
+    LogFolder.of(all);
     ReplicationMode replication = product.replication(all);
     boolean galera = replication == ReplicationMode.GALERA;
     for (String name : List.of("provider", "sync_wait")) {

@@ -4,8 +4,14 @@ import static io.ledgerwatch.mariadb.cluster.TendedCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Retry;
+import io.ledgerwatch.mariadb.MariaAdapter;
+import io.ledgerwatch.mariadb.MysqlAdapter;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.sql.Connections;
@@ -14,9 +20,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,6 +146,65 @@ class FailoverTest {
     for (int member = 0; member < 3; member++) {
       assertThat(firstAnswer(cluster, member)).containsExactly(1, 2, 3, 4);
     }
+  }
+
+  /** No member that is left has a commit of the lost one's origin. */
+  @ParameterizedTest
+  @EnumSource
+  void aLostCommitIsReadAndNamedFromTheOldSourcesFiles(Product product) throws IOException {
+    StoreAdapter adapter = product.either(new MariaAdapter(), new MysqlAdapter());
+    try (TendedCluster cluster =
+            new TendedCluster(dir, product, Map.of("replication", "async"), Map.of());
+        Store store = adapter.open(cluster.settings)) {
+      cluster.awaitWell();
+      adapter.claim(cluster.settings, new StoreAdapter.Needs(4, 1, LIMIT, LIMIT));
+      int old = cluster.leader();
+      long start = store.newest(store.copies().get(old)).join();
+      execute(cluster.admin(old), "INSERT INTO ledgerwatch.marker VALUES (0, 'beat')");
+      for (int replica : List.of((old + 1) % 3, (old + 2) % 3)) {
+        await("the marker", () -> store.newest(store.copies().get(replica)).join() > start);
+        cluster.kill(replica);
+      }
+      execute(cluster.admin(old), "FLUSH LOCAL BINARY LOGS");
+      String gtid = product.either("7-77-1", "77777777-7777-7777-7777-777777777777:1");
+      String asAnother =
+          product.either(
+              "SET gtid_domain_id = 7, server_id = 77", "SET gtid_next = '" + gtid + "'");
+      cluster
+          .admin(old)
+          .once(
+              LIMIT,
+              on ->
+                  Sql.update(on, asAnother)
+                      + Sql.update(on, "INSERT INTO ledgerwatch.account VALUES (1, 5)"));
+      String copy = store.copies().get(old);
+      List<Long> lost = new ArrayList<>();
+      store
+          .history()
+          .orElseThrow()
+          .changes(copy, KeyRange.single(1), start, store.newest(copy).join(), versionsInto(lost))
+          .join();
+      cluster.kill(old);
+      cluster.start((old + 1) % 3, (old + 2) % 3);
+      await("a new source", () -> cluster.leader() != old);
+      cluster.start(old);
+      cluster.awaitWell();
+
+      List<Long> found = new ArrayList<>();
+      store
+          .abandonedLogs()
+          .orElseThrow()
+          .changes(KeyRange.single(1), start, versionsInto(found))
+          .join();
+
+      assertThat(cluster.folder(old).resolve("abandoned")).isNotEmptyDirectory();
+      assertThat(found).hasSize(1).isEqualTo(lost);
+      assertThat(adapter.label(cluster.settings, found.get(0))).isEqualTo(gtid);
+    }
+  }
+
+  private static Consumer<Changes> versionsInto(List<Long> versions) {
+    return page -> Arrays.stream(page.versions().toArray()).forEach(versions::add);
   }
 
   private TendedCluster started(Product product, String replication) throws IOException {

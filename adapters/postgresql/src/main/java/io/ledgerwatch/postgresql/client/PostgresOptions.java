@@ -1,5 +1,6 @@
 package io.ledgerwatch.postgresql.client;
 
+import io.ledgerwatch.api.kit.LogFolder;
 import io.ledgerwatch.api.kit.Options;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,7 @@ public record PostgresOptions(
             "query_timeout_seconds",
             "wal_budget_mb",
             "raw_wal",
+            LogFolder.OPTION,
             "subscriber",
             "promote",
             "manager",
@@ -88,6 +90,7 @@ public record PostgresOptions(
             all.number("wal_budget_mb", 8192, 64, 1 << 24) << 20);
     // Each of these refuses a bad value.
     all.writeEndpoint();
+    LogFolder.of(all);
     options.hasOwnPooler();
     options.poolMode();
     options.subscriber();

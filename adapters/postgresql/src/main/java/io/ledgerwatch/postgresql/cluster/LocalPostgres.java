@@ -4,6 +4,7 @@ import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.ClientTls;
 import io.ledgerwatch.api.kit.ClusterKeys;
 import io.ledgerwatch.api.kit.ConfigurableCluster;
+import io.ledgerwatch.api.kit.LogFolder;
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.api.kit.Release;
 import io.ledgerwatch.api.kit.Retry;
@@ -127,6 +128,7 @@ public final class LocalPostgres implements ConfigurableCluster {
   @Override
   public Map<String, String> loginOptions() {
     Map<String, String> options = new HashMap<>(Objects.requireNonNull(keys).loginOptions());
+    options.put(LogFolder.OPTION, String.valueOf(places.get(0).home().getParent()));
     pooler().ifPresent(own -> options.put(Options.WRITE_ENDPOINT, own.endpoint()));
     return options;
   }
@@ -181,8 +183,7 @@ public final class LocalPostgres implements ConfigurableCluster {
         node.follow(null);
         members.add(node);
         if (patroni != null) {
-          folder.write(
-              place.name() + ".yml", patroni.memberConfiguration(place, installation.bin()));
+          folder.write(place.name() + ".yml", patroni.memberConfiguration(place));
         }
       } else {
         subscriber = new Subscriber(node, gatePort);
@@ -192,7 +193,7 @@ public final class LocalPostgres implements ConfigurableCluster {
     RunningCluster forming =
         new RunningCluster(
             members, subscriber, ready -> operator(members, settings, ready), options);
-    for (String script : List.of("keeper.py", "member.sh", PgBouncer.SCRIPT)) {
+    for (String script : List.of("keeper.py", "member.sh", "rewind.sh", PgBouncer.SCRIPT)) {
       folder.write(script, Installation.script(script));
     }
     Retry.within(Duration.ofSeconds(60), "PostgreSQL did not form a cluster", forming::form);

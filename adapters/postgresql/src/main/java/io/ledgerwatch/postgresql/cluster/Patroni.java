@@ -126,8 +126,8 @@ final class Patroni {
         call -> call.setRequestProperty("Authorization", header));
   }
 
-  /** One member's own file. Its script adds the secrets and the data folder. */
-  String memberConfiguration(ManagedServer.Place member, Path bin) {
+  /** One member's own file. Its script adds the secrets and the folders. */
+  String memberConfiguration(ManagedServer.Place member) {
     Rest rest = restOf(member.name());
     Map<String, String> role = Map.of("username", Configuration.SUPERUSER, "sslmode", "disable");
     return PatroniJson.of(
@@ -154,7 +154,6 @@ final class Patroni {
             Map.of(
                 "listen", LOOPBACK + member.port(),
                 "connect_address", LOOPBACK + member.front(),
-                "bin_dir", bin.toString(),
                 "authentication", Map.of("superuser", role, "replication", role),
                 "pg_hba", Configuration.LOGINS.lines().toList(),
                 "basebackup", Map.of("checkpoint", "fast"))));

@@ -79,7 +79,7 @@ public final class WalHistory implements RowHistory, AutoCloseable {
     return page;
   }
 
-  private static Changes inEra(long era, Changes page) {
+  static Changes inEra(long era, Changes page) {
     Longs versions = new Longs(page.size());
     for (int i = 0; i < page.size(); i++) {
       versions.add(era + page.versions().get(i));

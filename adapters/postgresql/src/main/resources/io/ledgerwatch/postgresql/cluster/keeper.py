@@ -3,7 +3,8 @@
 Patroni orphans the server on purpose. This process adopts it, so a fault that is sent to the
 member's descendants reaches it. When Patroni or the member's script ends, it ends the rest.
 
-Arguments: the script's process id, Patroni, its configuration, and the member's folder.
+Arguments: the script's process id, Patroni, its configuration, the member's folder, and that of
+the server's programs.
 """
 
 import contextlib
@@ -50,7 +51,7 @@ def unblock():
     signal.pthread_sigmask(signal.SIG_UNBLOCK, WAKING)
 
 
-def main(script, program, configuration, home):
+def main(script, program, configuration, home, tools):
     # Whatever kills the script's group, or the holders of its descriptors, must leave this to act.
     os.setsid()
     os.closerange(9, 10)
@@ -60,6 +61,7 @@ def main(script, program, configuration, home):
     prctl(PR_SET_PDEATHSIG, int(signal.SIGCONT))  # It may be paused at that time.
     os.environ["PATRONI_POSTGRESQL_DATA_DIR"] = shared(f"{home}/data")
     os.environ["PATRONI_POSTGRESQL_PGPASS"] = shared(f"{home}/pgpass")
+    os.environ["PATRONI_POSTGRESQL_BIN_DIR"] = shared(tools)
     # The key for etcd stays off the disk.
     pem = os.memfd_create("pem")
     os.write(pem, os.environ.pop("LEDGERWATCH_PEM").encode())

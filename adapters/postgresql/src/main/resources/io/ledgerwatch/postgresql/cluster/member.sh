@@ -114,11 +114,22 @@ serve() {
   stop
 }
 
+# Patroni gets the server's programs with rewind.sh for pg_rewind, if this file system runs scripts.
+link_programs() {
+  tools=$control/$name.bin
+  rm -rf "$tools" && mkdir -m 755 "$tools" && ln -s "$bin"/* "$tools" || exit
+  rm -f "$tools/pg_rewind"
+  cp "$control/rewind.sh" "$tools/pg_rewind" && chmod 755 "$tools/pg_rewind"
+  export LEDGERWATCH_REWIND="$bin/pg_rewind"
+  [ -x "$tools/pg_rewind" ] || ln -sf "$LEDGERWATCH_REWIND" "$tools"
+}
+
 # Under Patroni the only order is to create the first database. The rest is Patroni's business.
 manage() {
   # Patroni rests five seconds if etcd is not up yet, or if its source is promoted during a clone.
   until [ -e "$control/primary" ] || { read_orders && [ "$action" = create ]; }; do sleep 0.05; done
   rm -f "$data/postmaster.pid"
+  link_programs
   LEDGERWATCH_PEM=$(cat "$login/cert.pem" "$login/key.pem")
   export LEDGERWATCH_PEM PATRONI_RESTAPI_USERNAME=admin PATRONI_RESTAPI_PASSWORD="$PGPASSWORD" TZ=UTC
   while read_orders; do
@@ -130,7 +141,8 @@ manage() {
       replace_data create
     fi
     if [ -z "$server" ]; then
-      unprivileged env python3 -IS "$shared/keeper.py" $$ "$patroni" "$shared/$name.yml" "$here" &
+      unprivileged env python3 -IS "$shared/keeper.py" $$ "$patroni" "$shared/$name.yml" "$here" \
+        "$shared/$name.bin" &
       server=$!
     fi
     serving || break

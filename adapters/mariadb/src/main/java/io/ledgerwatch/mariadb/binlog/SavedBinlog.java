@@ -1,0 +1,37 @@
+package io.ledgerwatch.mariadb.binlog;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/** Reads a binlog from its files, with no server. */
+public final class SavedBinlog {
+  public static final Pattern FILE_NAME = Pattern.compile(".+\\.[0-9]{6,}");
+
+  /** How a file begins, unless MySQL has encrypted it. */
+  private static final byte[] MAGIC = {(byte) 0xFE, 'b', 'i', 'n'};
+
+  private SavedBinlog() {}
+
+  /**
+   * Passes on a file's commits up to its end, or fails at the first event that cannot be read. A
+   * server that was killed may have written only a part of its last one.
+   */
+  public static void read(Path file, CommitReader reader, Consumer<CommitReader.Commit> commits)
+      throws IOException {
+    EventDecoder decoder = new EventDecoder(reader);
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+      if (!Arrays.equals(in.readNBytes(MAGIC.length), MAGIC)) {
+        throw new IOException(file + " is no plain binlog");
+      }
+      for (byte[] event = EventDecoder.next(in); event.length > 0; event = EventDecoder.next(in)) {
+        decoder.accept(event).forEach(commits);
+      }
+    }
+  }
+}
