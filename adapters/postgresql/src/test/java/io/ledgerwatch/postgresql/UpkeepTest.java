@@ -168,6 +168,27 @@ class UpkeepTest extends OnASharedServer {
   }
 
   @Test
+  void soDoesOneThatIsMadeUnderASavepoint() throws SQLException {
+    try (Run run = new Run("saved")) {
+      server.execute("INSERT INTO saved.account SELECT id, id FROM generate_series(1, 210000) id");
+      long start = run.bank.newest("primary");
+      String copy =
+          """
+          VALUES (7, 1); SAVEPOINT s; DELETE FROM shadow;
+          INSERT INTO shadow (id, balance) SELECT id, CASE id WHEN 8 THEN 1 ELSE balance END FROM account;
+          RELEASE s; UPDATE shadow SET balance = 8 WHERE id = 8""";
+      server.execute(
+          "SET search_path = saved;"
+              + SharedServer.SWAP.replace("FULL", "DEFAULT").replaceFirst("TABLE account", copy));
+      server.execute("UPDATE account SET balance = 0 WHERE id IN (7, 8, 209999); RESET search_path");
+
+      assertThat(run.changes(start))
+          .extracting(Change::before, Change::after)
+          .containsExactlyInAnyOrder(tuple("7", "0"), tuple("8", "0"), tuple("209999", "0"));
+    }
+  }
+
+  @Test
   void aCommitThatIsTooLargeToReadIsNotCutShortBehindASavepoint() throws SQLException {
     try (Run run = new Run("nested")) {
       long start = run.bank.newest("primary");

@@ -1,5 +1,8 @@
 package io.ledgerwatch.postgresql.history;
 
+import java.util.LongSummaryStatistics;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,7 +27,18 @@ final class RawTransaction {
       TableFile file,
       @Nullable RowChange change,
       @Nullable NotPlain obstacle,
-      boolean newOnly) {}
+      boolean newOnly) {
+    private void applyTo(LastValues values) {
+      if (change == null) {
+        values.forget();
+      } else {
+        values.put(change.key(), change.after());
+      }
+    }
+  }
+
+  /** One write, or the folded ones of one transaction, from its first place to its last. */
+  private record Stretch(long first, long last, Consumer<LastValues> writer) {}
 
   /** What it does to tables and files, as opposed to their rows. */
   sealed interface Act {}
@@ -47,6 +61,9 @@ final class RawTransaction {
   /** The outcome of the writes to a file that came before those that are listed. */
   final Map<TableFile, LastValues> folded = new HashMap<>();
 
+  /** The places of the first and the last of those writes. */
+  private final Map<TableFile, LongSummaryStatistics> foldedAt = new HashMap<>();
+
   /** Files that have more writes than are listed or folded. */
   final Set<TableFile> unread = new HashSet<>();
 
@@ -57,11 +74,8 @@ final class RawTransaction {
   void fold(TableFile file) {
     LastValues values = folded.computeIfAbsent(file, any -> new LastValues());
     for (Written write : writes.stream().filter(each -> each.file.equals(file)).toList()) {
-      if (write.change == null) {
-        values.forget();
-      } else {
-        values.put(write.change.key(), write.change.after());
-      }
+      foldedAt.computeIfAbsent(file, any -> new LongSummaryStatistics()).accept(write.lsn);
+      write.applyTo(values);
     }
     writes.removeIf(write -> write.file.equals(file));
   }
@@ -73,14 +87,46 @@ final class RawTransaction {
 
   /** Takes in the subtransactions that commit with it. */
   void adopt(List<RawTransaction> children) {
+    if (children.isEmpty()) {
+      return;
+    }
+    Set<TableFile> large = new HashSet<>(folded.keySet());
     for (RawTransaction child : children) {
-      // Folded writes have lost their places, so they cannot be put in order with another's.
-      unread.addAll(child.folded.keySet());
-      child.writes.stream().map(Written::file).filter(folded::containsKey).forEach(unread::add);
+      large.addAll(child.folded.keySet());
       unread.addAll(child.unread);
       writes.addAll(child.writes);
       acts.addAll(child.acts);
     }
     writes.sort(Comparator.comparingLong(Written::lsn));
+    large.forEach(file -> foldWith(children, file));
+  }
+
+  /** Folded writes have lost their places, so one that fell among them cannot be put in order. */
+  private void foldWith(List<RawTransaction> children, TableFile file) {
+    List<Stretch> all = new ArrayList<>();
+    for (RawTransaction each : Stream.concat(Stream.of(this), children.stream()).toList()) {
+      LastValues values = each.folded.get(file);
+      LongSummaryStatistics at = each.foldedAt.get(file);
+      if (values != null && at != null) {
+        all.add(new Stretch(at.getMin(), at.getMax(), into -> into.putAll(values)));
+      }
+    }
+    for (Written write : writes) {
+      if (write.file.equals(file)) {
+        all.add(new Stretch(write.lsn, write.lsn, write::applyTo));
+      }
+    }
+    all.sort(Comparator.comparingLong(Stretch::first));
+    LastValues outcome = new LastValues();
+    long through = 0;
+    for (Stretch stretch : all) {
+      if (stretch.first < through) {
+        unread.add(file);
+      }
+      through = Math.max(through, stretch.last);
+      stretch.writer.accept(outcome);
+    }
+    folded.put(file, outcome);
+    writes.removeIf(write -> write.file.equals(file));
   }
 }
