@@ -30,9 +30,10 @@ public final class Occupants {
   /** Refuses a path that a live run has, and waits for the reaper of a killed one. */
   public static void requireNone(RunFolder folder) {
     List<Life> found = of(folder);
-    if (!end(found, Reaper.TO_BE_FREE)
+    if ((!end(found, Reaper.TO_BE_FREE)
         && (found.stream().anyMatch(each -> words(each).contains(Reaper.WAIT))
-            || !end(found, Reaper.TO_BE_REAPED))) {
+            || !end(found, Reaper.TO_BE_REAPED)))
+        || !Shell.await(() -> !PathLock.isHeld(folder), System.nanoTime() + Reaper.TO_BE_FREE.toNanos())) {
       throw new UsageException(
           "a run whose folder was deleted still uses %s; stop it, or name another folder with --out"
               .formatted(folder.root()));

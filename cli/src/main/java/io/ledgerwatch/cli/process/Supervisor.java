@@ -31,6 +31,7 @@ public final class Supervisor implements AutoCloseable {
 
   private final RunFolder folder;
   private final Reaper reaper;
+  private final PathLock path;
   private final Map<String, NodeProcess> nodes = new LinkedHashMap<>();
   private List<NodeProcess.Entry> listed = List.of();
 
@@ -40,6 +41,7 @@ public final class Supervisor implements AutoCloseable {
     Files.createDirectories(folder.logs());
     reaper = new Reaper(folder);
     Files.deleteIfExists(folder.cuts());
+    path = PathLock.hold(folder);
   }
 
   /** The nodes that a folder's last launcher listed. */
@@ -141,7 +143,7 @@ public final class Supervisor implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    try (reaper) {
+    try (path; reaper) {
       stop(node -> true);
     } finally {
       Spool.closeAll(folder);

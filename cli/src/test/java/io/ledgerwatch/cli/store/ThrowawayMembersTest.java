@@ -48,7 +48,7 @@ class ThrowawayMembersTest {
 
   @Test
   @KnownIssue(
-      value = "a server reaches its folder by a name that another run can take",
+      value = "a server reaches its folder by a name that a run with no perl can take",
       failsWith = "member-1/written\\s+not to exist")
   void aServerWritesNothingIntoAnotherRunsFolder() throws IOException {
     Path data = folder.data(MEMBER.name());
