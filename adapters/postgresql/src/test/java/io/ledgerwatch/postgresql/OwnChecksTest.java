@@ -148,6 +148,20 @@ class OwnChecksTest extends OnASharedServer {
   }
 
   @Test
+  void norDoesOneActThroughADomainsConstraint() throws Exception {
+    server.execute(
+        """
+        CREATE DOMAIN odd AS int CHECK (pg_create_physical_replication_slot('odd') IS NULL);
+        CREATE TABLE holder (n odd)""");
+
+    for (String text :
+        List.of("select '{1}'::odd[]", "select json_populate_record(null::holder, '{}')")) {
+      assertThatThrownBy(() -> ADAPTER.prepareCheck(settings, query(text)))
+          .hasMessageContaining("to use replication slots");
+    }
+  }
+
+  @Test
   void aConfinedCheckGivesTheSameRowsAsAPlainOne() {
     String text =
         """

@@ -3,6 +3,7 @@ package io.ledgerwatch.postgresql.client;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -24,36 +25,61 @@ final class PlainQuery {
       END $$""";
 
   /**
-   * A cast to a domain runs its constraints, and those of the domains below it. A user's aggregate
-   * is listed as native, whatever it calls. The functions that export XML read views by name.
+   * The functions in a column {@code tree} that are not plain. A user's aggregate is listed as
+   * native, whatever it calls. The functions that export XML read views by name.
    */
   private static final String OTHER_CALLS =
       """
+      regexp_matches(tree::text, ':(?:funcid|opfuncid|aggfnoid|winfnoid) ([0-9]+)', 'g') AS call
+        JOIN pg_proc p ON p.oid = call[1]::oid JOIN pg_language l ON l.oid = prolang
+        AND (provolatile = 'v' OR prorettype = 'xml'::regtype
+          OR p.oid >= 16384 AND (lanname NOT IN ('c', 'internal') OR prokind = 'a'))""";
+
+  private static final String IN_THE_QUERY =
+      """
       WITH locked AS (SELECT relation FROM pg_lock_status() WHERE pid = pg_backend_pid()),
         trees (tree) AS (
-          SELECT prosqlbody::text FROM pg_proc WHERE oid = 'ledgerwatch_parsed'::regproc
-          UNION ALL SELECT ev_action::text FROM pg_rewrite JOIN pg_class c ON c.oid = ev_class
+          SELECT prosqlbody FROM pg_proc WHERE oid = 'ledgerwatch_parsed'::regproc
+          UNION ALL SELECT ev_action FROM pg_rewrite JOIN pg_class c ON c.oid = ev_class
             WHERE ev_class IN (TABLE locked) AND ev_type = '1' AND relkind = 'v'
-          UNION ALL SELECT polqual::text FROM pg_policy
+          UNION ALL SELECT polqual FROM pg_policy
             WHERE polrelid IN (TABLE locked) AND row_security_active(polrelid))
-      SELECT proname FROM (TABLE trees UNION ALL SELECT conbin::text FROM pg_constraint
-          WHERE contypid <> 0 AND EXISTS (SELECT FROM trees, pg_type t WHERE typtype = 'd'
-            AND t.oid >= 16384 AND tree LIKE '%COERCETODOMAIN%:resulttype ' || t.oid || ' %')) AS code,
-        regexp_matches(tree, ':(?:funcid|opfuncid|aggfnoid|winfnoid) ([0-9]+)', 'g') AS call
-        JOIN pg_proc p ON p.oid = call[1]::oid JOIN pg_language l ON l.oid = prolang
-      WHERE provolatile = 'v' OR prorettype = 'xml'::regtype
-        OR p.oid >= 16384 AND (lanname NOT IN ('c', 'internal') OR prokind = 'a')""";
+      SELECT proname FROM trees, %s"""
+          .formatted(OTHER_CALLS);
+
+  /** The names of all that is built on a domain whose constraint calls such a function. */
+  private static final String IN_DOMAINS =
+      """
+      WITH RECURSIVE built (class, id, function) AS (
+        SELECT 'pg_type'::regclass::oid, contypid, proname
+          FROM (SELECT contypid, conbin AS tree FROM pg_constraint WHERE contypid <> 0) AS c, %s
+        UNION SELECT classid, objid, function FROM built
+          JOIN pg_depend ON (refclassid, refobjid) = (class, id))
+      SELECT coalesce(typname, proname), function FROM built
+        LEFT JOIN pg_type t ON (t.tableoid, t.oid) = (class, id)
+        LEFT JOIN pg_proc p ON (p.tableoid, p.oid) = (class, id)
+      WHERE coalesce(typname, proname) IS NOT NULL"""
+          .formatted(OTHER_CALLS);
 
   private PlainQuery() {}
 
   /**
    * A function by which the query in the setting {@code ledgerwatch.query} is not plain. The open
    * transaction must be able to make a function on its search path, and is left as it was.
+   *
+   * <p>Reading a value of a domain from text runs its constraints, also as a query is parsed, and
+   * no tree shows that. So a query that names such a type is not parsed here at all.
    */
-  static Optional<String> otherCall(Connection connection) throws SQLException {
+  static Optional<String> otherCall(Connection connection, NamedCode query) throws SQLException {
+    for (Map.Entry<String, String> nameAndCall :
+        Sql.list(connection, row -> Map.entry(row.getString(1), row.getString(2)), IN_DOMAINS)) {
+      if (query.names(nameAndCall.getKey())) {
+        return Optional.of(nameAndCall.getValue());
+      }
+    }
     Sql.execute(connection, "SAVEPOINT unparsed");
     Sql.execute(connection, PARSE);
-    Optional<String> call = Sql.text(connection, OTHER_CALLS);
+    Optional<String> call = Sql.text(connection, IN_THE_QUERY);
     Sql.execute(connection, "ROLLBACK TO unparsed");
     return call;
   }

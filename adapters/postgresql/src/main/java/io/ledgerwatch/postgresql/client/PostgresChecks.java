@@ -55,7 +55,9 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
     set(connection, new CheckQuery(query.name(), query.text(), PostgresServer.SLOW));
     Optional<String> call = Optional.empty();
     try {
-      call = PlainQuery.otherCall(connection);
+      call =
+          PlainQuery.otherCall(
+              connection, NamedCode.of(connection, layout.searchPath(), query.text()));
       function.drop(connection);
       if (call.isPresent()) {
         String why = "as it calls " + call.get() + ", ";
