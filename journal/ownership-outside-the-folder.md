@@ -33,7 +33,7 @@ Now the launcher and each node open the folder once, and write by `/proc/PID/fd/
 | Make the folder each node's working directory | A plan's relative paths, such as an adapter's command, would change their meaning. |
 | The id in every path | It breaks the documented layout, and sockets have 107 bytes for their path. |
 
-A throwaway store's own servers still get their folders by name: some run as another user, who cannot follow the link. The new run cannot know of them, since all that showed them was deleted. They are killed as soon as their launcher sees the new id.
+A throwaway store's own servers still get their folders by name: some run as another user, who cannot follow the link. A new run in another container knows of them only by [a lock](bugs/path-taken-from-another-container.md). They are killed as soon as their launcher sees the new id.
 
 ## No answer is not "no mark"
 

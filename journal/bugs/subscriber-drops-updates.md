@@ -19,6 +19,9 @@ With no index, none was missed among 213,000 local updates.
 Open: an update that is left out in another way, as by a trigger, is not counted. Reading the subscriber's raw WAL was tried and dropped. It needs `REPLICATION` there,
 and a model tester showed that WAL which a checkpoint removed while no auditor led was skipped.
 
+The doubt before release 18 was looked at again, by reading. One missed update and one more local update leave the same rows and the same `n_tup_upd` as neither. The index's counts of scans and fetches would differ, but every other reader moves them too.
+A local update also replaces the row's `xmin`. So once the next transfer has mended the row, only the subscriber's WAL or its debug log can tell.
+
 Tests: `MissedUpdatesTest`, of which one is expected to fail, `DropWatchTest`, and `CutOffStoreTest` for a node in a partition, which could still read the count.
 
 A model tester of the fixes broke the count for releases before 18 in three ways. Earlier local updates of `receipt` made it negative, and it was cut off at 0, so a miss passed; it is no longer cut off.

@@ -30,7 +30,7 @@ record SetupLogin(Database database, List<MariaServer> unloggedOn) {
   /** With no privilege to make what would have it as a definer, which no replica would know. */
   private static final String ON_TABLES =
       "SELECT, INSERT, UPDATE, DELETE, CREATE, DROP, ALTER, INDEX, REFERENCES, LOCK TABLES,"
-          + " CREATE TEMPORARY TABLES /*M! , DELETE HISTORY */";
+          + " ALTER ROUTINE, CREATE TEMPORARY TABLES /*M! , DELETE HISTORY */";
 
   private static final Duration LIMIT = Duration.ofMinutes(1);
   private static final String UNLOGGED = "SET SESSION sql_log_bin = OFF";

@@ -180,7 +180,8 @@ class UpkeepTest extends OnASharedServer {
       server.execute(
           "SET search_path = saved;"
               + SharedServer.SWAP.replace("FULL", "DEFAULT").replaceFirst("TABLE account", copy));
-      server.execute("UPDATE account SET balance = 0 WHERE id IN (7, 8, 209999); RESET search_path");
+      server.execute(
+          "UPDATE account SET balance = 0 WHERE id IN (7, 8, 209999); RESET search_path");
 
       assertThat(run.changes(start))
           .extracting(Change::before, Change::after)

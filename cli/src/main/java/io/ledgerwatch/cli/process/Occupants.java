@@ -31,9 +31,10 @@ public final class Occupants {
   public static void requireNone(RunFolder folder) {
     List<Life> found = of(folder);
     if ((!end(found, Reaper.TO_BE_FREE)
-        && (found.stream().anyMatch(each -> words(each).contains(Reaper.WAIT))
-            || !end(found, Reaper.TO_BE_REAPED)))
-        || !Shell.await(() -> !PathLock.isHeld(folder), System.nanoTime() + Reaper.TO_BE_FREE.toNanos())) {
+            && (found.stream().anyMatch(each -> words(each).contains(Reaper.WAIT))
+                || !end(found, Reaper.TO_BE_REAPED)))
+        || !Shell.await(
+            () -> !PathLock.isHeld(folder), System.nanoTime() + Reaper.TO_BE_FREE.toNanos())) {
       throw new UsageException(
           "a run whose folder was deleted still uses %s; stop it, or name another folder with --out"
               .formatted(folder.root()));

@@ -54,7 +54,9 @@ final class PathLock implements AutoCloseable {
         UUID hash = UUID.nameUUIDFromBytes(above.relativize(path).toString().getBytes(UTF_8));
         words.addAll(List.of(above.toString(), Long.toString(hash.getMostSignificantBits() >>> 2)));
       }
-      helper = Tether.KILL.start(new ProcessBuilder(words).redirectError(ProcessBuilder.Redirect.DISCARD));
+      helper =
+          Tether.KILL.start(
+              new ProcessBuilder(words).redirectError(ProcessBuilder.Redirect.DISCARD));
       held = helper.getInputStream().read() == 'y';
     } catch (IOException e) {
       LOG.debug("Runs in other containers are not known", e);

@@ -143,7 +143,8 @@ public final class Supervisor implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    try (path; reaper) {
+    try (path;
+        reaper) {
       stop(node -> true);
     } finally {
       Spool.closeAll(folder);

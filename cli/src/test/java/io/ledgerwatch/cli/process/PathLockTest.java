@@ -1,10 +1,10 @@
 package io.ledgerwatch.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import io.ledgerwatch.cli.node.RunFolder;
-import io.ledgerwatch.api.kit.Options;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.ledgerwatch.api.kit.Options;
+import io.ledgerwatch.cli.node.RunFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -41,6 +41,9 @@ class CarelessPostgresIT {
           "CREATE TABLE more () INHERITS (bill)",
           "CREATE TABLE part (n int); ALTER TABLE archive ATTACH PARTITION part DEFAULT");
 
+  private static final String MAKES_A_SLOT =
+      "select query_to_xml('select pg_create_physical' || '_replication_slot(''kept'')', true, true, '')";
+
   /** No trial meets its trigger. */
   private static final String TAKEN =
       """
@@ -48,6 +51,10 @@ class CarelessPostgresIT {
         AS 'BEGIN INSERT INTO bill DEFAULT VALUES; RETURN NULL; END';
       CREATE TRIGGER charge AFTER UPDATE ON account
         FOR EACH ROW WHEN (NEW.id BETWEEN 200 AND 230) EXECUTE FUNCTION charge();""";
+
+  /** The standby and both subscriptions. */
+  private static final String REPLICATES =
+      "SELECT count(*) = 3 FROM pg_stat_replication WHERE state = 'streaming' AND application_name !~ '^ledgerwatch'";
 
   @TempDir Path servers;
   @TempDir Path dir;
@@ -91,6 +98,11 @@ class CarelessPostgresIT {
       assertThat(visitor.doctor(2, SETUP))
           .containsPattern("must be (owner|superuser)|permission denied|not the run's");
     }
+    // The manual's login has REPLICATION too.
+    visitor.cleanAs(Visitor.USER);
+    assertThat(visitor.doctor(2, "checks=[{name='a', query=\"%s\"}]".formatted(MAKES_A_SLOT)))
+        .contains("to use replication slots");
+    visitor.cleanAs("postgres");
     assertUnchanged();
 
     Files.writeString(dir.resolve("bank.sql"), ACCOUNTS + TAKEN);
@@ -121,5 +133,6 @@ class CarelessPostgresIT {
 
   private void assertUnchanged() throws Exception {
     assertThat(cluster.dumpWithout("ledgerwatch")).containsExactlyElementsOf(dump);
+    cluster.awaitTrue(0, "postgres", REPLICATES);
   }
 }

@@ -49,6 +49,10 @@ class SharedMysqlIT {
         assertThat(refusal).contains("a setup stays in the run's database");
       }
 
+      Files.writeString(setup, ACCOUNTS);
+      visitor.doctor(0, plan);
+      assertThat(cluster.dump()).isEqualTo(before);
+
       Files.writeString(setup, LEAKY);
       visitor.run(plan).expect(0);
       assertThat(others(cluster.dump())).isEqualTo(before);

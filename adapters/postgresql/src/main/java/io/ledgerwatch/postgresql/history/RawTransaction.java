@@ -1,16 +1,16 @@
 package io.ledgerwatch.postgresql.history;
 
-import java.util.LongSummaryStatistics;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the WAL has shown so far of one transaction, or of one subtransaction. */
