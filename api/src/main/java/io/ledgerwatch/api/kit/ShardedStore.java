@@ -3,6 +3,7 @@ package io.ledgerwatch.api.kit;
 import io.ledgerwatch.api.ChangeStream;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.ShardLogs;
 import io.ledgerwatch.api.StoreException;
@@ -76,13 +77,29 @@ public class ShardedStore extends BlockingStore implements ShardLogs {
    */
   @Override
   public CompletableFuture<Long> newest(String copy) {
+    keepUp();
+    return super.newest(copy);
+  }
+
+  /** A process that audits nothing learns here that the shard which fails it has been removed. */
+  @Override
+  public CompletableFuture<CopyState> state(String copy) {
+    return super.state(copy)
+        .whenComplete(
+            (state, failure) -> {
+              if (failure != null) {
+                keepUp();
+              }
+            });
+  }
+
+  private void keepUp() {
     long due = keepUpAt.get();
     long now = System.nanoTime();
     if (now - due >= 0 && keepUpAt.compareAndSet(due, now + KEEP_UP.toNanos())) {
       // If it fails, the read that needs those owners asks again, and reports why.
       var unused = moves.run(ownership::keepUp);
     }
-    return super.newest(copy);
   }
 
   /** A follower would only be fed from the logs that the audit reads anyway. */
