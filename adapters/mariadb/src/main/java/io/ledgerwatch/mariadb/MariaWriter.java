@@ -77,10 +77,10 @@ final class MariaWriter implements AutoCloseable {
   private final Route transfers;
 
   private final AtomicBoolean toldOfDenial = new AtomicBoolean();
-  private final Pool reads = new Pool("read-latest", 8, Duration.ofSeconds(2));
+  private final FreshThreads<Pool> reads;
   private final Pool fills = new Pool("fill", FILLERS, Duration.ofMinutes(2));
 
-  private record Route(Nodes nodes, Writers commits) {}
+  private record Route(Nodes nodes, FreshThreads<Writers> commits) {}
 
   MariaWriter(Arrangement cluster, Database database, Style style) {
     List<MariaServer> servers = cluster.servers();
@@ -88,6 +88,9 @@ final class MariaWriter implements AutoCloseable {
     MariaOptions options = servers.get(0).options();
     this.database = database;
     nodes = new Nodes(servers, cluster.writeTargets(), session);
+    reads =
+        new FreshThreads<>(
+            nodes::takeovers, () -> new Pool("read-latest", 8, Duration.ofSeconds(2)), Pool::close);
     statements = new Statements(database, style);
     oneString = options.oneString();
     hasReplicas = options.replication() != ReplicationMode.GALERA;
@@ -102,29 +105,34 @@ final class MariaWriter implements AutoCloseable {
 
   private Route route(Nodes to, MariaOptions options) {
     return new Route(
-        to,
-        new Writers(
-            options.inFlight(),
-            added ->
-                options.sizesWriters()
-                    ? MariaRoom.moreWriters(
-                        nodes.leastOf(on -> MariaRoom.free(on, options.product())), added)
-                    : 0,
-            Duration.ofSeconds(1)));
+        to, new FreshThreads<>(nodes::takeovers, () -> writers(options), Writers::close));
+  }
+
+  private Writers writers(MariaOptions options) {
+    return new Writers(
+        options.inFlight(),
+        added ->
+            options.sizesWriters()
+                ? MariaRoom.moreWriters(
+                    nodes.leastOf(on -> MariaRoom.free(on, options.product())), added)
+                : 0,
+        Duration.ofSeconds(1));
   }
 
   CompletableFuture<LatestRows> readLatest(long[] keys) {
-    return reads.call(
-        () -> {
-          Nodes.Node node = nodes.next();
-          Rows rows = node.call(connection -> new Reads(database).read(connection, keys));
-          LatestRows latest = new LatestRows(keys.length);
-          for (int i = 0; i < keys.length; i++) {
-            latest.add(rows.values().get(i), 0, 0);
-            latest.sources().add(node.index);
-          }
-          return latest;
-        });
+    return reads
+        .get()
+        .call(
+            () -> {
+              Nodes.Node node = nodes.next();
+              Rows rows = node.call(connection -> new Reads(database).read(connection, keys));
+              LatestRows latest = new LatestRows(keys.length);
+              for (int i = 0; i < keys.length; i++) {
+                latest.add(rows.values().get(i), 0, 0);
+                latest.sources().add(node.index);
+              }
+              return latest;
+            });
   }
 
   CompletableFuture<Commits> commit(Transactions batch) {
@@ -140,24 +148,28 @@ final class MariaWriter implements AutoCloseable {
           };
       outcome.accept(Commits.Status.REFUSED); // Stands unless a COMMIT is sent.
       tries[i] =
-          route.commits.run(
-              () -> {
-                List<Statements.Step> steps = statements.of(batch, transaction);
-                boolean marker =
-                    SqlTable.of(batch.keys().get(batch.firstWrite(transaction))) == SqlTable.MARKER;
-                Nodes.Node node = route.nodes.next();
-                if (route.equals(own)) {
-                  answers.sentTo(transaction, node.index);
-                }
-                Runnable confined = () -> answers.confined(transaction);
-                Connections.Work<Boolean> attempt =
-                    on -> attempt(on, bounds(node, on), steps, marker, outcome, confined);
-                if (nodes.isMultiPrimary()) {
-                  answers.showsEarly(transaction);
-                  attempt = marker ? inTurn(attempt) : attempt;
-                }
-                return node.call(attempt) ? 1 : 0;
-              });
+          route
+              .commits
+              .get()
+              .run(
+                  () -> {
+                    List<Statements.Step> steps = statements.of(batch, transaction);
+                    boolean marker =
+                        SqlTable.of(batch.keys().get(batch.firstWrite(transaction)))
+                            == SqlTable.MARKER;
+                    Nodes.Node node = route.nodes.next();
+                    if (route.equals(own)) {
+                      answers.sentTo(transaction, node.index);
+                    }
+                    Runnable confined = () -> answers.confined(transaction);
+                    Connections.Work<Boolean> attempt =
+                        on -> attempt(on, bounds(node, on), steps, marker, outcome, confined);
+                    if (nodes.isMultiPrimary()) {
+                      answers.showsEarly(transaction);
+                      attempt = marker ? inTurn(attempt) : attempt;
+                    }
+                    return node.call(attempt) ? 1 : 0;
+                  });
     }
     return CompletableFuture.allOf(tries).handle((done, failure) -> answers);
   }
@@ -204,7 +216,8 @@ final class MariaWriter implements AutoCloseable {
       route.commits.close();
       route.nodes.close();
     }
-    List.of(reads, fills).forEach(Pool::close);
+    reads.close();
+    fills.close();
   }
 
   private TransactionBounds bounds(Nodes.Node node, Connection connection) throws SQLException {

@@ -63,6 +63,10 @@ final class Nodes implements AutoCloseable {
     return targets.isMultiPrimary();
   }
 
+  int takeovers() {
+    return targets.takeovers();
+  }
+
   /** The lowest of all nodes' answers. It fails while a node is away. */
   int leastOf(Connections.Work<Integer> question) {
     return nodes.stream().mapToInt(node -> node.connections.call(question)).min().orElseThrow();

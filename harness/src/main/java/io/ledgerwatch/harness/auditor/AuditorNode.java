@@ -409,6 +409,7 @@ public final class AuditorNode {
   private void tick() {
     long now = loop.nanoTime();
     long millis = Duration.ofNanos(now - tickedAt).toMillis();
+    heartbeats.awake();
     boolean wasPaused = pulse.wasAway(now - tickedAt, TICK);
     tickedAt += Duration.ofMillis(millis).toNanos();
     if (wasPaused) {

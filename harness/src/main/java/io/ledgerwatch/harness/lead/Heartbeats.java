@@ -157,6 +157,11 @@ public final class Heartbeats {
     waiting = listener;
   }
 
+  /** Notes that this process runs. Call it several times in every half second. */
+  public void awake() {
+    blackout.awake(loop.nanoTime());
+  }
+
   Blackout blackout() {
     return blackout;
   }

@@ -56,6 +56,11 @@ class OutageSimulationTest {
   }
 
   @Test
+  void norDoesAWholeHarnessThatIsStarved() {
+    Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.ALL_STARVE));
+  }
+
+  @Test
   void oneThatBeginsShortlyBeforeTheLoadIsDueToEndCountsWhole() {
     Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.LOAD_ENDS));
   }
@@ -71,6 +76,8 @@ class OutageSimulationTest {
     LOAD_ENDS,
     /** The store is never out, but the workers run for only a moment in every 400 ms. */
     WORKERS_STARVE,
+    /** The store is never out, but every node runs for only a moment in every 1.5 s. */
+    ALL_STARVE,
     /** The store is back after 900 ms, but what was sent meanwhile fails only after 3 s. */
     ROUNDS_HANG,
     /** The same, but it is back after 2 s. */
@@ -105,7 +112,11 @@ class OutageSimulationTest {
           from + 500,
           () -> {
             if (trouble == Trouble.WORKERS_STARVE) {
-              spec.workerNodes().forEach(node -> starve(world.node(node)));
+              spec.workerNodes().forEach(node -> starve(world.node(node), 400));
+              return;
+            }
+            if (trouble == Trouble.ALL_STARVE) {
+              Specs.nodes(spec).forEach(node -> starve(world.node(node), 1500));
               return;
             }
             out = true;
@@ -119,7 +130,7 @@ class OutageSimulationTest {
 
     private long outMillis() {
       return switch (trouble) {
-        case WORKERS_STARVE -> 0;
+        case WORKERS_STARVE, ALL_STARVE -> 0;
         case BRIEF -> 600;
         case ROUNDS_HANG -> 900;
         case TRICKLE_HANGS -> 2000;
@@ -127,10 +138,10 @@ class OutageSimulationTest {
       };
     }
 
-    private void starve(SimNode node) {
-      for (long at = 0; at < 4000; at += 400) {
+    private void starve(SimNode node, long period) {
+      for (long at = 0; at < 10 * period; at += period) {
         after(at, node::pause);
-        after(at + 397, node::resume);
+        after(at + period - 3, node::resume);
       }
     }
 

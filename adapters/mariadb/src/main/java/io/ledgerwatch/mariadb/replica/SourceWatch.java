@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /** Asks every member for its role several times a second, from the first time that it is needed. */
@@ -27,6 +28,8 @@ public final class SourceWatch implements WriteTargets {
   private final AtomicBoolean started = new AtomicBoolean();
   private volatile List<Integer> writers = List.of();
   private volatile boolean multiPrimary;
+  private final AtomicInteger takeovers = new AtomicInteger();
+  private List<Integer> lastWriters = List.of();
 
   public SourceWatch(List<MariaServer> servers) {
     this.servers = servers;
@@ -54,6 +57,11 @@ public final class SourceWatch implements WriteTargets {
   @Override
   public boolean isMultiPrimary() {
     return multiPrimary || now().size() > 1;
+  }
+
+  @Override
+  public int takeovers() {
+    return takeovers.get();
   }
 
   @Override
@@ -86,6 +94,10 @@ public final class SourceWatch implements WriteTargets {
       writers = firstAnswers.getCount() > 0 ? List.of() : choice.writers();
       if (writers.size() > 1) {
         multiPrimary = true;
+      }
+      if (!writers.isEmpty()) {
+        takeovers.addAndGet(writers.containsAll(lastWriters) ? 0 : 1);
+        lastWriters = writers;
       }
     }
   }

@@ -12,6 +12,11 @@ public interface WriteTargets extends AutoCloseable {
     return false;
   }
 
+  /** How often others have gone on taking writes without a member that did before. Never blocks. */
+  default int takeovers() {
+    return 0;
+  }
+
   /** A call to a member has failed. */
   default void failed(int member) {}
 

@@ -1,0 +1,7 @@
+# A starved auditor's own delay was an outage of the store
+
+- **Found by** a model that traced outages which were off on starved cores.
+- **How it showed.** In the simulation, every node ran for 3 ms in each 1.5 s. A store that was never out got outages of 3 s.
+- **Cause.** Workers count a wait in their own ticks. An auditor took any two tries within 2 s as proof that the store had kept it waiting between them.
+- **Fix.** `Blackout` starts over if its node has not run for half a second.
+- **Test.** `OutageSimulationTest.norDoesAWholeHarnessThatIsStarved`.
