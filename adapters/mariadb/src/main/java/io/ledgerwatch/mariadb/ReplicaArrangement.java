@@ -13,6 +13,7 @@ import io.ledgerwatch.mariadb.replica.SourceChoice;
 import io.ledgerwatch.mariadb.replica.SourceWatch;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.mariadb.server.ReplicationMode;
 import io.ledgerwatch.mariadb.server.WriteTargets;
 import io.ledgerwatch.sql.Connections;
 import java.time.Duration;
