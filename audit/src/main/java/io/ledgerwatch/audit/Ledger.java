@@ -114,10 +114,23 @@ public interface Ledger {
    *     not, the figures are lower bounds, and an earlier transfer may be lost too. The loss of
    *     everything is exact however old; beyond the log's reach, {@code first} then has only the
    *     earliest of each stream. The amount stops at {@link Long#MAX_VALUE}
+   * @param sentLater for the streams that have lost any, the sequence number from which all were
+   *     sent after a lost one had committed
    */
-  record Loss(long transfers, long amount, List<Transfer> first, long highest, boolean exact) {
+  record Loss(
+      long transfers,
+      long amount,
+      List<Transfer> first,
+      long highest,
+      boolean exact,
+      Map<Long, Long> sentLater) {
+    /** One that says nothing of the order of sending. */
+    public Loss(long transfers, long amount, List<Transfer> first, long highest, boolean exact) {
+      this(transfers, amount, first, highest, exact, Map.of());
+    }
+
     public Loss inexact() {
-      return new Loss(transfers, amount, first, highest, false);
+      return new Loss(transfers, amount, first, highest, false, sentLater);
     }
   }
 }

@@ -64,6 +64,11 @@ public record Transfer(
     return new TransferId(stream, sequence - back).toString();
   }
 
+  /** Whether it had no reply, and was settled as aborted. */
+  public boolean wasFenced() {
+    return settled && outcome == Outcome.ABORTED;
+  }
+
   public Receipt receipt() {
     return new Receipt(sequence, from, to, amount, feeAccount, fee, back);
   }

@@ -157,7 +157,9 @@ final class StreamJoin {
   private void compare(long sequence, int i) {
     if (windows[i] > 0 && states[i] != Outcomes.OPEN && !agrees(i)) {
       listener.contradiction(new TransferId(stream, sequence), windows[i], positions[i]);
-    } else if (windows[i] > 0 && states[i] == Outcomes.SETTLED) {
+    }
+    if (windows[i] > 0
+        && (states[i] == Outcomes.SETTLED || (states[i] == Outcomes.FENCED && numbered[i]))) {
       listener.settledAt(new TransferId(stream, sequence), positions[i]);
     }
   }

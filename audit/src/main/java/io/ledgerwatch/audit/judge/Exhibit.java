@@ -663,13 +663,15 @@ public sealed interface Exhibit {
    * Commits that the store acknowledged, against what it holds now.
    *
    * @param fork null unless a heartbeat is gone
-   * @param first the log's record of the first transfer that is gone, if it is known
-   * @param position where that transfer was, by its reply or by a copy's history; 0 if by neither
+   * @param first the log's record of the first acknowledged transfer that is gone, if it is known
+   * @param position where that transfer was, or else {@link NoReply#first}, by its reply or by a
+   *     copy's history; 0 if by neither
    * @param after a position that has survived
    * @param through the highest position that is known to be gone, or one read since
    * @param slots the first transfer's slot on each copy within reach
    * @param mayBeginEarlier whether nothing shows that {@code first} is where the loss begins. Null
    *     if an older release stored it, whose conclusions stand
+   * @param unanswered what is known of transfers with no reply that went with it
    */
   record Loss(
       @Nullable Fork fork,
@@ -679,7 +681,8 @@ public sealed interface Exhibit {
       long through,
       Finding.Lost lost,
       List<Slot> slots,
-      @Nullable Boolean mayBeginEarlier)
+      @Nullable Boolean mayBeginEarlier,
+      NoReply unanswered)
       implements Exhibit {
     /** One that begins at {@code position}, if it has one. */
     public Loss(
@@ -690,7 +693,7 @@ public sealed interface Exhibit {
         long through,
         Finding.Lost lost,
         List<Slot> slots) {
-      this(fork, first, position, after, through, lost, slots, false);
+      this(fork, first, position, after, through, lost, slots, false, NoReply.NONE);
     }
 
     /** Whether the loss is known to begin at {@code position}. */
@@ -700,23 +703,34 @@ public sealed interface Exhibit {
 
     /** The same, with the heartbeats that show it. */
     public Loss with(Fork seen) {
-      return new Loss(seen, first, position, after, through, lost, slots, mayBeginEarlier);
+      return new Loss(
+          seen, first, position, after, through, lost, slots, mayBeginEarlier, unanswered);
     }
 
     /** The same, with what more copies show. */
     public Loss seenIn(List<Slot> more) {
-      return new Loss(fork, first, position, after, through, lost, more, mayBeginEarlier);
+      return new Loss(
+          fork, first, position, after, through, lost, more, mayBeginEarlier, unanswered);
     }
 
     /** The same, with a later position that has survived. */
     public Loss after(long survived) {
-      return new Loss(fork, first, position, survived, through, lost, slots, mayBeginEarlier);
+      return new Loss(
+          fork, first, position, survived, through, lost, slots, mayBeginEarlier, unanswered);
     }
 
     /** The same, with its figures as lower bounds. */
     public Loss inexact() {
       return new Loss(
-          fork, first, position, after, through, lost.inexact(), slots, mayBeginEarlier);
+          fork,
+          first,
+          position,
+          after,
+          through,
+          lost.inexact(),
+          slots,
+          mayBeginEarlier,
+          unanswered);
     }
 
     @Override
@@ -748,7 +762,28 @@ public sealed interface Exhibit {
       long facts = (fork == null ? 0L : 1L) + (position == 0 ? 0 : knowsItsStart() ? 2 : 1);
       // A count from fewer members may include what those alone have skipped.
       long exact = lost.exact() ? 1L << 62 | Math.min(copies, 63) << 56 : 0;
-      return exact | lost.transfers() << 16 | copies << 2 | facts;
+      long order = (unanswered.seen() ? 2L : 0L) + (unanswered.mayComeFirst() ? 0 : 1);
+      return exact | lost.transfers() << 16 | copies << 4 | facts << 2 | order;
+    }
+  }
+
+  /**
+   * A transfer whose reply is still due when the store goes back is settled as aborted, whether it
+   * had committed or not. Only a history that was read in time can tell.
+   *
+   * @param first one that a history listed ahead of every acknowledged transfer of a {@link Loss}
+   * @param seen whether a history listed any among the lost
+   * @param mayComeFirst whether one that no history listed may have committed ahead of them all
+   */
+  record NoReply(@Nullable Transfer first, boolean seen, boolean mayComeFirst) {
+    public static final NoReply NONE = new NoReply(null, false, false);
+
+    /** The loss begins with this transfer, which was listed at a position. */
+    public static NoReply beginningWith(Transfer fenced, long position) {
+      return new NoReply(
+          Transfer.of(fenced.stream(), fenced.receipt(), Outcome.UNKNOWN, position, false),
+          true,
+          false);
     }
   }
 

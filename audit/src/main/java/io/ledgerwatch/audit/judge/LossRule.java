@@ -33,6 +33,8 @@ final class LossRule {
     }
     boolean wentBack = forked || !keeping.isEmpty() || loss.lost().transfers() > 1;
     boolean named = told && loss.knowsItsStart();
+    Exhibit.NoReply unanswered = loss.unanswered();
+    boolean sure = loss.lost().exact() && !unanswered.mayComeFirst();
     // What was verified has not survived if the loss reaches below it.
     boolean reachesBelow = told && !named && loss.position() > 0 && loss.position() <= loss.after();
     long goodThrough =
@@ -44,7 +46,8 @@ final class LossRule {
       String to =
           fork.builtOn().equals(Heartbeat.NONE)
               ? "nothing"
-              : (named && loss.lost().exact() ? "" : "no earlier than ") + goodThrough;
+              : (named && sure ? "" : "no earlier than ")
+                  + Math.min(goodThrough, keptAtLeast(loss));
       // The heartbeats that were lost may never have been read on any copy.
       long from = Math.max(loss.through(), Math.max(fork.acknowledged().floor(), badAt));
       remark.append(
@@ -66,14 +69,34 @@ final class LossRule {
             wentBack ? Kind.LOST_HISTORY : Kind.MISSING_COMMIT,
             Stream.concat(lacking.stream(), lessFar.stream()).toList(),
             Stream.concat(lacking.stream(), keeping.stream()).toList(),
-            loss.lost().exact() ? Anomaly.Blame.OWN : Anomaly.Blame.UNPROVEN,
+            sure ? Anomaly.Blame.OWN : Anomaly.Blame.UNPROVEN,
             named ? Long.valueOf(loss.position()) : null,
             Math.min(goodThrough, badAt - 1),
             badAt,
-            first == null ? List.of() : List.of(first),
+            Stream.concat(Stream.ofNullable(unanswered.first()), Stream.ofNullable(first)).toList(),
             List.of(),
-            loss.lost(),
-            remark.toString().strip()));
+            unanswered.seen() ? loss.lost().inexact() : loss.lost(),
+            (remark.toString().strip() + " " + remark(unanswered)).strip()));
+  }
+
+  /** The most that an entry may call right, if a commit that nobody saw may be lost as well. */
+  static long keptAtLeast(Exhibit exhibit) {
+    return exhibit instanceof Exhibit.Loss loss && loss.unanswered().mayComeFirst()
+        ? loss.after()
+        : Long.MAX_VALUE;
+  }
+
+  private static String remark(Exhibit.NoReply unanswered) {
+    Transfer first = unanswered.first();
+    if (first != null) {
+      return "It begins with %s, which had committed and was still waiting for its reply."
+          .formatted(first.id());
+    }
+    return unanswered.mayComeFirst()
+        ? "A transfer that was still waiting for its reply may have committed earlier, and be lost too."
+        : unanswered.seen()
+            ? "Commits that were still waiting for their replies are lost too."
+            : "";
   }
 
   static List<Anomaly> anomalies(Exhibit.Disputed exhibit) {

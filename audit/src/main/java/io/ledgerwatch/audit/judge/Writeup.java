@@ -110,7 +110,7 @@ final class Writeup {
         // A reply with no version may have come at any time.
         commit == null && cause.exhibit() instanceof Exhibit.Disputed
             ? 0
-            : Math.min(beforeASwap, knownRight),
+            : Math.min(Math.min(beforeASwap, knownRight), LossRule.keptAtLeast(cause.exhibit())),
         unbounded ? Finding.UNBOUNDED : anomaly.badAt(),
         bySlots && anomaly.kind() == Kind.LOST_HISTORY ? 1 : count(setting, group, anomaly.kind()),
         cause.anomalies().stream()

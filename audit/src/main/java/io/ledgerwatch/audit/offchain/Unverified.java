@@ -140,9 +140,9 @@ public final class Unverified {
         .noneMatch(one -> copy.reached(one.id, slots) > one.id.sequence() + 1);
   }
 
-  /** Whether one of them had no reply, and was settled as aborted. */
-  public boolean hasFenced() {
-    return all().anyMatch(one -> one.state == Ledger.Outcomes.FENCED);
+  /** Those that had no reply, and were settled as aborted. */
+  public Stream<TransferId> fenced() {
+    return all().filter(one -> one.state == Ledger.Outcomes.FENCED).map(Logged::id);
   }
 
   /** How many committed transfers a copy lacks. */

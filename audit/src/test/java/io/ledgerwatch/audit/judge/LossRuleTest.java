@@ -116,7 +116,8 @@ class LossRuleTest {
   }
 
   private static Exhibit unstarted(Transfer first, long position) {
-    return new Exhibit.Loss(FORK, first, position, 40, 60, ONE.inexact(), List.of(LACKS), true);
+    return new Exhibit.Loss(
+        FORK, first, position, 40, 60, ONE.inexact(), List.of(LACKS), true, Exhibit.NoReply.NONE);
   }
 
   @Test

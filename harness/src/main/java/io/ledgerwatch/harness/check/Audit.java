@@ -12,6 +12,7 @@ import io.ledgerwatch.harness.ClosableLoop;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.capture.Released;
+import io.ledgerwatch.harness.facts.Chain;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
@@ -212,7 +213,9 @@ public final class Audit {
     boolean due =
         (slots.wantsAScan(sent) && lastCommon <= checkedThrough())
             || snapshotPeriod.isOver(now - snapshotMarkedAt, copies.values());
-    boolean added = add(new Window(heartbeat, now, sent, needsSnapshot || due), needsSnapshot);
+    Window window = new Window(heartbeat, now, sent, needsSnapshot || due);
+    window.positionInReply = keeper.facts().part(Chain.NONE).positionInReply(heartbeat).orElse(0L);
+    boolean added = add(window, needsSnapshot);
     // A prompt audit of copies that list their commits sees the same, wherever its windows end.
     if (added && (delayNanos > 0 || !layout.copies().stream().allMatch(layout::listsCommits))) {
       WindowEnd end = new WindowEnd(heartbeat, needsSnapshot || due, 0);

@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -116,7 +117,10 @@ public final class LedgerAudit {
     return cells.stream().flatMap(cell -> cell.overdue().stream()).toList();
   }
 
-  /** Where a copy showed the transfers that were settled with no reply, as far as that is known. */
+  /**
+   * Where a copy showed the transfers that were settled with no reply, as far as that is known. One
+   * that the store lost before its fence was settled as aborted.
+   */
   public Map<TransferId, Long> settledAt() {
     Map<TransferId, Long> all = new HashMap<>();
     cells.forEach(cell -> all.putAll(cell.settledAt()));
@@ -129,6 +133,24 @@ public final class LedgerAudit {
    */
   public boolean cameAfter(TransferId id, long window) {
     return cellOf(id).cameAfter(id, window);
+  }
+
+  /**
+   * Tests for the transfers with no reply that cannot have committed ahead of an acknowledged one
+   * and been lost with it: they were sent after it, or settled before it was sent.
+   */
+  public Predicate<TransferId> notInFlightAt(TransferId acknowledged, long position) {
+    long next =
+        windows.unverified().stream()
+            .filter(window -> window.positionInReply >= position)
+            .mapToLong(Window::ordinal)
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
+    Map<Long, Long> settled = new HashMap<>();
+    windows.unverified().stream()
+        .filter(window -> cameAfter(acknowledged, window.ordinal()))
+        .forEach(window -> settled.putAll(window.decidedBefore));
+    return id -> id.sequence() < settled.getOrDefault(id.stream(), 0L) || cameAfter(id, next);
   }
 
   public RecentReceipts past() {

@@ -27,6 +27,9 @@ public final class Window {
   /** Its number among the heartbeats that this leader sent; 0 if another sent it. */
   final int sent;
 
+  /** The position in the store's reply to the heartbeat; 0 if that is not known. */
+  long positionInReply;
+
   boolean snapshot;
 
   /** Of a snapshot: how far each stream was known to be decided before the heartbeat was sent. */

@@ -129,10 +129,14 @@ public record Chain(List<Term> terms) implements Part<Chain> {
 
   /** A position above the one at which the two sides part. A floor is none: it comes before. */
   private long past(Exhibit.Fork fork) {
+    return positionInReply(fork.acknowledged()).orElse(Finding.UNBOUNDED);
+  }
+
+  /** What the store's reply gave for a heartbeat, as long as that is the last of its term. */
+  public Optional<Long> positionInReply(Heartbeat heartbeat) {
     return terms.stream()
-        .filter(term -> term.last.equals(fork.acknowledged()))
+        .filter(term -> term.last.equals(heartbeat))
         .flatMap(term -> Stream.ofNullable(term.position))
-        .findFirst()
-        .orElse(Finding.UNBOUNDED);
+        .findFirst();
   }
 }

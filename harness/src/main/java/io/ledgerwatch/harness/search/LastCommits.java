@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Places lost transfers that no reply has placed. A copy's history may still list them: just before
@@ -31,9 +32,10 @@ import java.util.function.Predicate;
  */
 record LastCommits(Loop loop, Auditors auditors, Ledger ledger) {
   private static final Duration LIMIT = Duration.ofSeconds(2);
-  private static final Comparator<Placed> EARLIEST = Comparator.comparingLong(Placed::position);
+  private static final Comparator<Placed> EARLIEST =
+      Comparator.comparingLong(Placed::position).thenComparing(one -> one.transfer().wasFenced());
 
-  /** A committed transfer, and its position on the copy. */
+  /** A transfer that a history lists, and its position there. */
   record Placed(Transfer transfer, long position) {}
 
   /** The earliest on any member that has a log of its own, and no old reads. */
@@ -81,16 +83,23 @@ record LastCommits(Loop loop, Auditors auditors, Ledger ledger) {
             });
   }
 
+  /** The earliest of some listed transfers. One that was fenced had committed before the loss. */
   private CompletableFuture<Optional<Placed>> firstCommitted(Map<TransferId, Long> positions) {
     return ledger
         .transfers(TransferId.byStream(positions.keySet()))
         .thenApplyAsync(
             records ->
-                records.stream()
-                    .filter(one -> one.outcome() == Outcome.COMMITTED)
-                    .map(one -> new Placed(one, positions.getOrDefault(TransferId.of(one), 0L)))
-                    .min(EARLIEST),
+                earliest(
+                    records.stream()
+                        .filter(one -> one.outcome() == Outcome.COMMITTED || one.wasFenced()),
+                    positions),
             loop);
+  }
+
+  static Optional<Placed> earliest(Stream<Transfer> listed, Map<TransferId, Long> positions) {
+    return listed
+        .map(one -> new Placed(one, positions.getOrDefault(TransferId.of(one), 0L)))
+        .min(EARLIEST);
   }
 
   private CompletableFuture<Map<TransferId, Long>> find(

@@ -10,6 +10,7 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.join.RecentReceipts;
 import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Exhibit.NoReply;
 import io.ledgerwatch.audit.offchain.Unverified;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
@@ -38,9 +39,27 @@ final class LossCount {
    *
    * @param startKnown whether no acknowledged transfer before it can be lost too
    */
-  record Found(Transfer first, long position, boolean startKnown, Ledger.Loss totals) {
+  record Found(
+      Transfer first, long position, boolean startKnown, Ledger.Loss totals, NoReply unanswered) {
+    Found(Transfer first, long position, boolean startKnown, Ledger.Loss totals) {
+      this(first, position, startKnown, totals, NoReply.NONE);
+    }
+
+    /** The same, beginning at a listed transfer. Only an acknowledged one convicts a copy. */
     Found at(LastCommits.Placed placed, boolean isTheStart) {
-      return new Found(placed.transfer(), placed.position(), isTheStart, totals);
+      Transfer listed = placed.transfer();
+      long at = placed.position();
+      return listed.wasFenced()
+          ? new Found(first, at, isTheStart, totals, NoReply.beginningWith(listed, at))
+          : new Found(listed, at, isTheStart, totals);
+    }
+
+    Found with(Ledger.Loss figures) {
+      return new Found(first, position, startKnown, figures, unanswered);
+    }
+
+    Found with(NoReply others) {
+      return new Found(first, position, startKnown, totals, others);
     }
   }
 
@@ -176,12 +195,9 @@ final class LossCount {
     return Unverified.ask(ledger, bank, slots, audit.progress().join())
         .thenApplyAsync(
             log ->
-                log.filter(one -> !one.hasFenced()).isPresent()
+                log.filter(one -> one.fenced().findAny().isEmpty()).isPresent()
                     ? found
-                    : found.map(
-                        one ->
-                            new Found(
-                                one.first, one.position, one.startKnown, one.totals.inexact())),
+                    : found.map(one -> one.with(one.totals.inexact())),
             loop);
   }
 
@@ -265,6 +281,17 @@ final class LossCount {
         || (verified && inTheLog.first().contains(lost) && due.known().disputes().isEmpty());
   }
 
+  /** The first receipt that is gone may be that of a transfer whose reply was still due. */
+  private static Found fromAFencedOne(
+      Found found, RecentReceipts.Place gone, List<Transfer> records) {
+    return records.stream()
+        .filter(one -> one.wasFenced() && gone.id().equals(TransferId.of(one)))
+        .filter(one -> found.position == 0 || gone.position() < found.position)
+        .findFirst()
+        .map(one -> found.at(new LastCommits.Placed(one, gone.position()), true))
+        .orElse(found);
+  }
+
   private CompletableFuture<Optional<Found>> find() {
     Optional<RecentReceipts.Place> seen =
         audit.ledger().past().firstLost(id -> isDue(id) && isLost(id));
@@ -318,7 +345,8 @@ final class LossCount {
                                   || seen.filter(
                                           place -> place.position() == position.applyAsLong(first))
                                       .isPresent(),
-                          inOrder ? totals : totals.inexact()));
+                          inOrder ? totals : totals.inexact()))
+              .map(found -> seen.map(place -> fromAFencedOne(found, place, records)).orElse(found));
         },
         loop);
   }

@@ -80,6 +80,7 @@ final class LossExaminer {
   private final FactKeeper keeper;
   private final int slots;
   private final SlotReader reader;
+  private final UnansweredLosses unanswered;
   private final Executor slowWork;
   private final AbandonedCommits abandoned;
   private @Nullable TransferId firstSeen;
@@ -112,6 +113,9 @@ final class LossExaminer {
     this.keeper = keeper;
     this.slots = slots;
     reader = new SlotReader(loop, store, auditors, slots);
+    unanswered =
+        new UnansweredLosses(
+            new CopySource(store, auditors, ledger, audit, keeper, slots, slowWork));
   }
 
   /** Whether some member's slots have been held against the log. */
@@ -323,6 +327,11 @@ final class LossExaminer {
                     : first(counts.apply(members.size()), looks)
                         .thenApply(some -> some.filter(one -> mayFollow(one, fork))))
         .thenCompose(
+            found ->
+                found.isEmpty()
+                    ? CompletableFuture.completedFuture(found)
+                    : unanswered.add(found.get(), due.known()).thenApply(Optional::of))
+        .thenCompose(
             found -> {
               if (found.isEmpty()) {
                 noneLost(count.isExact(), due.known(), looks, fork, since);
@@ -485,7 +494,8 @@ final class LossExaminer {
               through,
               new Finding.Lost(totals.transfers(), totals.amount(), exact),
               seen,
-              !found.startKnown());
+              !found.startKnown(),
+              found.unanswered());
       // The earlier count then stands, but these members lack the transfer too.
       file(
           keeper

@@ -103,7 +103,8 @@ class LossSchedule extends RunSchedule {
             .filter(copy -> !(modes.contains(Mode.ROW_BY_ROW) && cluster.borrows(copy)))
             .toList();
     require(
-        entry.copies().equals(losers) || entry.copies().equals(readable),
+        entry.copies().equals(losers)
+            || (entry.copies().equals(readable) && entry.unexamined().contains("follower")),
         broken,
         "wrong copies" + truly,
         report);
@@ -132,25 +133,31 @@ class LossSchedule extends RunSchedule {
   private boolean names(Finding entry, Commit first) {
     Long named = entry.firstBadCommit();
     world.mark(named == null ? "loss bounded" : "loss named");
+    long start = lost.stream().filter(Commit::isTransfer).findFirst().orElseThrow().version();
     if (named == null) {
-      return (modes.contains(Mode.OWN_POSITIONS) || mayLackRecords())
-          && entry.goodThrough() < first.version()
+      // A settlement has no position once a fence has taken the place of its receipt.
+      boolean mayLackPlaces =
+          hasLostRecords()
+              || lost.stream()
+                  .anyMatch(one -> one.isTransfer() && truth.isSettledAsCommitted(one.id()));
+      return (modes.contains(Mode.OWN_POSITIONS) || (mayLackPlaces && !entry.lost().exact()))
+          && entry.goodThrough() < start
           && lost.get(0).version() <= entry.badAt();
     }
-    boolean isTheStart =
-        lost.stream()
-            .noneMatch(one -> one.isTransfer() && isVouchedFor(one) && one.version() < named);
     return named <= first.version()
-        && entry.goodThrough() < named
+        && entry.goodThrough() < start
         && named <= entry.badAt()
-        && (isTheStart || !entry.firstProven())
+        && (named == start || !entry.firstProven())
         && lost.stream().anyMatch(one -> one.isTransfer() && one.version() == named);
+  }
+
+  private boolean hasLostRecords() {
+    return shortLog || hasLostReplies();
   }
 
   /** Whether the schedule has kept some replies from the log's count. */
   private boolean mayLackRecords() {
-    return shortLog
-        || hasLostReplies()
+    return hasLostRecords()
         || lost.stream().anyMatch(one -> one.isTransfer() && one.heardBy() == null);
   }
 

@@ -11,7 +11,6 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.sim.store.Commit;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,26 +20,31 @@ import org.junit.jupiter.api.Test;
 /** The first transfers after a backup are still waiting for their reply when it is restored. */
 class UnansweredLossSimulationTest {
   @Test
-  @KnownIssue(
-      value = "a lost commit that is fenced after the loss counts as one that never was",
-      failsWith = "the commit that is proven first]\\s+expected: \\d+L\\s+but was: \\d+L")
-  void noLaterCommitIsProvenFirst() {
+  void theFirstOfThemIsProvenFirstIfTheAuditHadReadIt() {
     play(
+        Duration.ZERO,
         (entry, lost) -> {
-          if (entry.firstProven()) {
-            assertThat(entry.firstBadCommit())
-                .as("the commit that is proven first")
-                .isEqualTo(lost.get(0).version());
-          }
+          assertThat(entry.firstBadCommit()).isEqualTo(lost.get(0).version());
+          assertThat(entry.firstProven()).isTrue();
+          assertThat(entry.transfers().get(0).id()).isEqualTo(lost.get(0).id().toString());
         });
   }
 
   @Test
-  @KnownIssue(
-      value = "the count leaves out such commits, and is still called exact",
-      failsWith = "the exact count]\\s+expected: \\d+L\\s+but was: [1-9]")
+  void noLaterCommitIsProvenFirstIfItHadNot() {
+    play(
+        Duration.ofSeconds(6),
+        (entry, lost) -> {
+          assertThat(entry.firstProven()).isFalse();
+          assertThat(entry.goodThrough()).isLessThan(lost.get(0).version());
+          assertThat(lost).extracting(Commit::version).contains(entry.firstBadCommit());
+        });
+  }
+
+  @Test
   void aCountThatLacksThemIsNotCalledExact() {
     play(
+        Duration.ZERO,
         (entry, lost) -> {
           assertThat(entry.lost().transfers()).isLessThanOrEqualTo(lost.size());
           if (entry.lost().exact()) {
@@ -49,8 +53,8 @@ class UnansweredLossSimulationTest {
         });
   }
 
-  private static void play(BiConsumer<Finding, List<Commit>> check) {
-    Schedules.requireAllHold(1, Schedules.withNoMode(seed -> new Restore(seed, check)));
+  private static void play(Duration auditDelay, BiConsumer<Finding, List<Commit>> check) {
+    Schedules.requireAllHold(2, Schedules.withNoMode(seed -> new Restore(seed, auditDelay, check)));
   }
 
   private static final class Restore extends RunSchedule {
@@ -58,8 +62,8 @@ class UnansweredLossSimulationTest {
     private boolean repliesHang;
     private List<Commit> lost = List.of();
 
-    Restore(long seed, BiConsumer<Finding, List<Commit>> check) {
-      super(seed, false, SlowLinks::nodes);
+    Restore(long seed, Duration auditDelay, BiConsumer<Finding, List<Commit>> check) {
+      super(seed, false, drawn -> Specs.delayed(SlowLinks.nodes(drawn), auditDelay));
       this.check = check;
       troubled = false;
       reading = false;

@@ -11,7 +11,9 @@ import io.ledgerwatch.wire.Out;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,12 +58,19 @@ public final class LossSearch extends Search {
     public static Result read(In in) {
       return new Result(
           in.unsigned(),
-          new Ledger.Loss(in.unsigned(), in.unsigned(), List.of(), in.unsigned(), in.flag()));
+          new Ledger.Loss(
+              in.unsigned(),
+              in.unsigned(),
+              List.of(),
+              in.unsigned(),
+              in.flag(),
+              Codec.map(in, In::unsigned)));
     }
 
     public void write(Out out) {
       out.unsigned(length).unsigned(loss.transfers()).unsigned(loss.amount());
       out.unsigned(loss.highest()).flag(loss.exact());
+      Codec.write(out, loss.sentLater(), (sequence, to) -> to.unsigned(sequence));
     }
   }
 
@@ -117,6 +126,7 @@ public final class LossSearch extends Search {
   /** No transfer from this sequence number on is among the earliest. */
   private long earliestBelow = Long.MAX_VALUE;
 
+  private Map<Long, Long> sentLater = Map.of();
   private boolean exact = true;
 
   public LossSearch(long stream, Slots slots, Earliest earliest) {
@@ -134,6 +144,8 @@ public final class LossSearch extends Search {
   public static Ledger.Loss sum(List<Ledger.Loss> losses) {
     Earliest first = new Earliest();
     losses.forEach(loss -> loss.first().forEach(first::add));
+    Map<Long, Long> sentLater = new HashMap<>();
+    losses.forEach(loss -> sentLater.putAll(loss.sentLater()));
     BigInteger amount =
         losses.stream()
             .map(loss -> BigInteger.valueOf(loss.amount()))
@@ -143,12 +155,14 @@ public final class LossSearch extends Search {
         amount.min(MAX_AMOUNT).longValueExact(),
         first.transfers(),
         losses.stream().mapToLong(Ledger.Loss::highest).max().orElse(0),
-        losses.stream().allMatch(Ledger.Loss::exact));
+        losses.stream().allMatch(Ledger.Loss::exact),
+        sentLater);
   }
 
   Result result() {
     long capped = amount.min(MAX_AMOUNT).longValueExact();
-    return new Result(offset(), new Ledger.Loss(transfers, capped, List.of(), highest, exact));
+    return new Result(
+        offset(), new Ledger.Loss(transfers, capped, List.of(), highest, exact, sentLater));
   }
 
   @Override
@@ -166,7 +180,9 @@ public final class LossSearch extends Search {
     if (transfer.outcome() == Outcome.COMMITTED
         && transfer.sequence() < due
         && lacks(transfer.sequence())) {
-      read++;
+      if (read++ == 0) {
+        sentLater = Map.of(stream(), cursor().nextSequence());
+      }
       count(1, BigInteger.valueOf(transfer.moved()), transfer.version());
       earliest.add(transfer);
     }
