@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.check;
 
 import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.join.RecentReceipts;
@@ -151,6 +152,23 @@ public final class LedgerAudit {
         .filter(window -> cameAfter(acknowledged, window.ordinal()))
         .forEach(window -> settled.putAll(window.decidedBefore));
     return id -> id.sequence() < settled.getOrDefault(id.stream(), 0L) || cameAfter(id, next);
+  }
+
+  /**
+   * Whether every receipt up to a position agreed with the log, in the history that led to a
+   * heartbeat. Once the store has gone back, the same position can be another commit's.
+   */
+  public boolean hadJoined(long position, Heartbeat lost) {
+    return windows.unverified().stream().anyMatch(window -> window.heartbeat.equals(lost))
+        && windows.reach(
+                    window ->
+                        window.ordinal() <= joined()
+                            && window.failure == null
+                            && window.readOn().stream().anyMatch(auditors.layout()::isNumbered)
+                            && window.histories.values().stream().noneMatch(TalliedRead::isGap),
+                    window -> true)
+                .positionInReply
+            >= position;
   }
 
   public RecentReceipts past() {

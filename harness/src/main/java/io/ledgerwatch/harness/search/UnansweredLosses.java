@@ -24,7 +24,8 @@ record UnansweredLosses(CopySource source) {
       return completedFuture(found);
     }
     return withListed(found, known.fork())
-        .thenCompose(one -> known.logClosed() ? withUnlisted(one) : completedFuture(one))
+        .thenCompose(
+            one -> known.logClosed() ? withUnlisted(one, known.fork()) : completedFuture(one))
         .thenApply(this::withFiled);
   }
 
@@ -66,13 +67,14 @@ record UnansweredLosses(CopySource source) {
    * If only its reply places the first transfer, any that was in flight beside it may have come
    * first. A history that shows the start lists those too.
    */
-  private CompletableFuture<Found> withUnlisted(Found found) {
+  private CompletableFuture<Found> withUnlisted(Found found, Exhibit.@Nullable Fork fork) {
     Audit audit = source.audit();
     if (!source.auditors().layout().repliesHavePositions()
         || !found.startKnown()
         || !found.totals().exact()
         || found.unanswered().seen()
-        || found.position() <= audit.progress().position()) {
+        || found.position() <= audit.progress().position()
+        || (fork != null && audit.ledger().hadJoined(found.position(), fork.acknowledged()))) {
       return completedFuture(found);
     }
     Map<Long, Long> sentLater = found.totals().sentLater();

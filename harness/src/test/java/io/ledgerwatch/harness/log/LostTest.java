@@ -51,7 +51,9 @@ class LostTest {
     Map<Long, long[]> reached = rig.slotsAt(40);
     reached.get(writer.stream())[17] = 0;
 
-    assertThat(rig.await(rig.keeper.lost(reached, Map.of(writer.stream(), 40L))))
+    assertThat(rig.await(rig.keeper.lost(reached, Map.of(writer.stream(), 40L))).sentLater())
+        .isEqualTo(Map.of(writer.stream(), 18L));
+    assertThat(rig.lost(reached, Map.of(writer.stream(), 40L)))
         .isEqualTo(new Ledger.Loss(1, 3, List.of(rig.store.get(17)), 18, true));
   }
 
@@ -178,8 +180,7 @@ class LostTest {
       logged.add(Rig.as(intent, Outcome.COMMITTED, 0, false));
     }
 
-    assertThat(
-            rig.await(rig.keeper.lost(Map.of(), Map.of(writer.stream(), 9L, other.stream(), 9L))))
+    assertThat(rig.lost(Map.of(), Map.of(writer.stream(), 9L, other.stream(), 9L)))
         .isEqualTo(new Ledger.Loss(3, 4, logged, 0, true));
   }
 

@@ -284,7 +284,14 @@ final class Rig {
   Ledger.Loss lostAfter(int commits) {
     Map<Long, Long> due = new HashMap<>();
     page().streams().forEach(part -> due.put(part.stream(), part.first() + part.states().length));
-    return await(keeper.lost(slotsAt(commits), due));
+    return lost(slotsAt(commits), due);
+  }
+
+  /** The figures alone, which the store's own record can be held against. */
+  Ledger.Loss lost(Map<Long, long[]> reached, Map<Long, Long> due) {
+    Ledger.Loss loss = await(keeper.lost(reached, due));
+    return new Ledger.Loss(
+        loss.transfers(), loss.amount(), loss.first(), loss.highest(), loss.exact());
   }
 
   /** What it should find. */
