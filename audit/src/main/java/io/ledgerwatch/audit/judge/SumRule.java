@@ -74,7 +74,7 @@ final class SumRule {
     String summary =
         String.format(
             Locale.ROOT,
-            "Asked for its own total, %s gave %s in %,d accounts. The bank has %d in %,d, and the stored rows passed their checks. The query: %s",
+            "Asked for its own total, %s gave %s in %,d accounts. The bank has %d in %,d, and no check found the stored rows wrong. The query: %s",
             Objects.requireNonNullElse(first.copy(), "the store"),
             Explanation.printable(first.sum()),
             first.accounts(),

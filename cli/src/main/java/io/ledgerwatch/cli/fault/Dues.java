@@ -8,6 +8,7 @@ import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.Units;
 import io.ledgerwatch.harness.facts.Deed;
 import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.report.Words;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,8 +48,8 @@ public record Dues(Plan plan, Path dir, Deeds deeds) {
   }
 
   /** What the auditors' pass lacks besides: each fault applied, and no application unheard of. */
-  public List<Reason> unproven(long loadMillis) {
-    Map<Integer, String> shares = HostShares.missing(plan, deeds, loadMillis);
+  public List<Reason> unproven(RunClock clock) {
+    Map<Integer, String> shares = HostShares.missing(plan, deeds, clock);
     List<Reason> reasons = new ArrayList<>();
     boolean explained =
         deeds.reasons().stream().anyMatch(reason -> reason.code() == ReasonCode.FAULT_FAILED);
@@ -57,10 +58,7 @@ public record Dues(Plan plan, Path dir, Deeds deeds) {
       if (!deeds.applied().contains(index) && !explained) {
         reasons.add(failed(sentence(index, fault, "applied", "no host has said that it did so")));
       } else if (!deeds.steps().contains(Deeds.Step.RECURRENCES_OVER) && outlivesItsHost(fault)) {
-        reasons.add(
-            failed(
-                "%s recurs, and the first host left before it was over, so it may still be in force. %s"
-                    .formatted(name(index, fault), remedy(fault))));
+        reasons.add(leftBehind(index, fault));
       } else if (shares.containsKey(index) && !explained) {
         reasons.add(failed(shares.get(index)));
       }
@@ -83,10 +81,20 @@ public record Dues(Plan plan, Path dir, Deeds deeds) {
   }
 
   /** The host may have applied it once more just before it went, and told nobody. */
+  private Reason leftBehind(int index, Plan.Fault fault) {
+    return failed(
+        "%s recurs, and the first host left before it was over%s"
+            .formatted(
+                name(index, fault),
+                plan.store().commands().containsKey(fault.effect().undoCommand())
+                    ? ", so it may still be in force. " + remedy(fault)
+                    : "."));
+  }
+
+  /** No other host takes over the faults of the user's own cluster. */
   private boolean outlivesItsHost(Plan.Fault fault) {
     return plan.fleet() != null
         && fault.every() != null
-        && plan.store().commands().containsKey(fault.effect().undoCommand())
         && Topology.of(plan).candidates(fault.target()).stream()
             .anyMatch(node -> node.role() == Node.Role.MEMBER);
   }

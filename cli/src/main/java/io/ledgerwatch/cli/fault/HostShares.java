@@ -5,6 +5,7 @@ import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.harness.facts.Application;
 import io.ledgerwatch.harness.facts.Deed;
 import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.report.Words;
 import java.util.List;
 import java.util.Map;
@@ -25,13 +26,14 @@ final class HostShares {
   private HostShares() {}
 
   /** By the index of the fault, a sentence on the first share of it that is missing. */
-  static Map<Integer, String> missing(Plan plan, Deeds deeds, long loadMillis) {
+  static Map<Integer, String> missing(Plan plan, Deeds deeds, RunClock clock) {
     Map<Integer, String> missing = new TreeMap<>();
     Plan.Fleet fleet = plan.fleet();
     if (fleet == null || !deeds.steps().contains(Deeds.Step.SKIPS_ARE_TOLD)) {
       return missing;
     }
-    long through = loadMillis - SLACK_MILLIS - SLACK_MILLIS_PER_HOST * fleet.hosts().size();
+    long through =
+        scheduledMillis(clock) - SLACK_MILLIS - SLACK_MILLIS_PER_HOST * fleet.hosts().size();
     long forgotten = deeds.forgottenThroughMillis();
     Map<Integer, List<Deed>> byNumber =
         deeds.applications().stream()
@@ -66,5 +68,14 @@ final class HostShares {
       }
     }
     return missing;
+  }
+
+  /**
+   * How far the schedule had got when load ended. It goes on through pauses, and stands only while
+   * every host is down.
+   */
+  private static long scheduledMillis(RunClock clock) {
+    long lastCommit = clock.recent() == null ? 0 : clock.recent().effort().commits().end();
+    return Math.max(clock.loadMillis(), lastCommit - clock.deadMillis());
   }
 }

@@ -20,6 +20,7 @@ import io.ledgerwatch.cli.store.BugPlanter;
 import io.ledgerwatch.cli.store.Lookups;
 import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.harness.facts.Outages;
+import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.report.Report;
@@ -147,7 +148,8 @@ public final class Collector {
           new Reason(ReasonCode.UNFINISHED, "None of these folders holds the end of the run."));
     }
     reporter.measure(WorkerFiles.collected(folders, plan.harness().workerNodes()));
-    Report report = new RunVerdict(plan, folders, dues, finished).give(reporter, objections);
+    RunClock clock = saved.map(all -> all.facts().clock()).orElse(RunClock.ZERO);
+    Report report = new RunVerdict(plan, folders, dues, clock, finished).give(reporter, objections);
     saved.ifPresent(all -> evidence.write(findings, all::evidence));
     return RunVerdict.requireWritten(report, files);
   }

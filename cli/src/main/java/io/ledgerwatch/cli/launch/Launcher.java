@@ -19,6 +19,7 @@ import io.ledgerwatch.cli.store.RunStore;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.reader.ArchiveWait;
 import io.ledgerwatch.report.Report;
@@ -201,7 +202,7 @@ public final class Launcher {
         Optional.ofNullable(book)
             .map(deeds -> new Dues(plan, deployment.folder().root(), deeds.known()));
     Report report =
-        new RunVerdict(plan, List.of(deployment.folder()), dues, hasFinished(objections))
+        new RunVerdict(plan, List.of(deployment.folder()), dues, clock(), hasFinished(objections))
             .give(reporter(), objections);
     // The evidence holds the report, which is only now final.
     writeEvidence.run();
@@ -238,7 +239,7 @@ public final class Launcher {
     objections.addAll(dues.inForce(own));
     List<Reason> others = new ArrayList<>(dues.inForce(own.negate()));
     boolean passed = watch != null && watch.passed();
-    others.addAll(passed ? dues.unproven(reporter().current().progress().loadMillis()) : List.of());
+    others.addAll(passed ? dues.unproven(clock()) : List.of());
     if (plan.fleet() != null && interrupt.happened()) {
       // The other hosts have not been heard out, and may yet do all that they owe.
       others.stream().findAny().ifPresent(any -> objections.add(Interrupt.REASON));
@@ -423,5 +424,9 @@ public final class Launcher {
     return started == null
         ? ExitStatus.INCONCLUSIVE
         : started.finish(List.of(Interrupt.REASON)).exitStatus();
+  }
+
+  private RunClock clock() {
+    return watch == null ? RunClock.ZERO : watch.clock();
   }
 }

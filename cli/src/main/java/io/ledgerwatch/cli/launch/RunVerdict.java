@@ -7,6 +7,7 @@ import io.ledgerwatch.cli.fault.Dues;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.Survivors;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Reporter;
 import io.ledgerwatch.report.view.ReportFiles;
@@ -23,7 +24,8 @@ import java.util.Optional;
  * @param dues what the launchers did; empty for a folder of a release that did not record it
  * @param finished whether some launcher heard the ending and did not give up
  */
-record RunVerdict(Plan plan, List<RunFolder> folders, Optional<Dues> dues, boolean finished) {
+record RunVerdict(
+    Plan plan, List<RunFolder> folders, Optional<Dues> dues, RunClock clock, boolean finished) {
   /**
    * Whether a launcher with these reasons gave up. Only another that finishes makes up for that.
    */
@@ -44,8 +46,7 @@ record RunVerdict(Plan plan, List<RunFolder> folders, Optional<Dues> dues, boole
     List<Reason> reasons = new ArrayList<>(objections);
     if (reporter.isProven() && !gaveUp(objections)) {
       dues.ifPresent(owed -> reasons.addAll(owed.inForce(node -> true)));
-      dues.ifPresent(
-          owed -> reasons.addAll(owed.unproven(reporter.current().progress().loadMillis())));
+      dues.ifPresent(owed -> reasons.addAll(owed.unproven(clock)));
       reasons.addAll(Survivors.unreadable(folders, plan.bank()));
       if (!finished && objections.isEmpty()) {
         reasons.add(

@@ -28,6 +28,7 @@ import io.ledgerwatch.harness.auditor.RunObserver.Known;
 import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Outages;
+import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.writer.Courier;
 import io.ledgerwatch.harness.time.Unsettled;
@@ -217,7 +218,7 @@ final class Watch {
       exchange.linger(
           () ->
               !dues().inForce(node -> true).isEmpty()
-                  || (passed() && !dues().unproven(state().orElseThrow().loadMillis()).isEmpty()),
+                  || (passed() && !dues().unproven(clock()).isEmpty()),
           interrupt);
     }
     // Whoever is interrupted has not heard the other hosts out.
@@ -275,6 +276,10 @@ final class Watch {
   /** Whether the harness found nothing against a pass. */
   boolean passed() {
     return state().map(RunState::ending).map(RunState.Ending::verdict).orElse(null) == Verdict.PASS;
+  }
+
+  RunClock clock() {
+    return known.map(now -> now.saved().facts().clock()).orElse(RunClock.ZERO);
   }
 
   boolean failed() {

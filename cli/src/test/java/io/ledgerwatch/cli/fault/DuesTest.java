@@ -7,7 +7,11 @@ import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.harness.facts.Deed;
 import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.RunClock;
+import io.ledgerwatch.harness.time.Effort;
+import io.ledgerwatch.harness.time.Unsettled;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -40,16 +44,65 @@ class DuesTest {
     assertThat(unproven(19_000, first, second, skipped)).contains("was not applied");
   }
 
+  @Test
+  void faultsFallDueInAPauseButNotWhileEveryHostIsDown() {
+    Deed third = begun("log-3").seen("").endedAt(3000);
+    assertThat(unproven(clock(9000, 10_000, 0), first, second, third)).contains("was not applied");
+    assertThat(unproven(clock(9000, 10_000, 10_000), first, second, third)).isEmpty();
+  }
+
+  @Test
+  void theFirstHostOwesARecurringFaultThatNeedsNoEnding() {
+    Plan plan =
+        PlanFile.of(
+                "plan",
+                """
+                fleet.hosts = ["a", "b", "c"]
+                store = {kind = "etcd", endpoints = ["x:1", "y:1", "z:1"], commands.failover = "true"}
+                faults = [{at = "2s", action = "failover", every = "6s"}]
+                """)
+            .plan();
+    Deeds once = Deeds.of(List.of(begun("member-1").seen("").endedAt(3000)));
+    Deeds all = once.merge(Deeds.of(Deeds.Step.RECURRENCES_OVER));
+    RunClock clock = clock(36_000, 0, 0);
+
+    assertThat(new Dues(plan, Path.of("run"), once).unproven(clock))
+        .singleElement()
+        .asString()
+        .contains("the first host left");
+    assertThat(new Dues(plan, Path.of("run"), all).unproven(clock)).isEmpty();
+  }
+
+  /** That of a run whose close took a minute. */
+  static RunClock clock(long loadMillis, long pausedMillis, long deadMillis) {
+    long end = loadMillis + pausedMillis;
+    return new RunClock(
+        end,
+        Instant.EPOCH,
+        end + 60_000,
+        deadMillis,
+        loadMillis,
+        0,
+        0,
+        List.of(),
+        List.of(),
+        new Unsettled(end, pausedMillis, Effort.until(end)));
+  }
+
   private static Deed begun(String node) {
     return Deed.begun(0, 1, node, 2000, 0);
   }
 
   private static String unproven(long loadMillis, Deed... deeds) {
+    return unproven(clock(loadMillis, 0, 0), deeds);
+  }
+
+  private static String unproven(RunClock clock, Deed... deeds) {
     Dues dues =
         new Dues(
             PLAN,
             Path.of("run"),
             Deeds.of(Deeds.Step.SKIPS_ARE_TOLD).merge(Deeds.of(List.of(deeds))));
-    return String.join(" ", dues.unproven(loadMillis).stream().map(Reason::text).toList());
+    return String.join(" ", dues.unproven(clock).stream().map(Reason::text).toList());
   }
 }

@@ -318,13 +318,13 @@ class InjectorTest {
     injector.joinAt(5000, 9000);
     advance(injector, 9000);
     assertThat(reported).isEmpty();
-    assertThat(dues().unproven(10_000)).hasSize(2);
+    assertThat(dues().unproven(DuesTest.clock(10_000, 0, 0))).hasSize(2);
 
     book.note(Deeds.of(List.of(Deed.begun(1, 2, "log-2", 9001, 0).seen(""))));
     advance(injector, 10_000);
     assertThat(reported)
         .containsExactly(new AppliedFault(2, "kill", List.of("log-2"), 9001, null, ""));
-    assertThat(dues().unproven(10_000))
+    assertThat(dues().unproven(DuesTest.clock(10_000, 0, 0)))
         .singleElement()
         .asString()
         .contains("faults[0]", "not applied");
@@ -378,7 +378,7 @@ class InjectorTest {
     assertThat(folder.log("member-1")).hasContent("1\n3\n5\n7\n9");
     assertThat(folder.log("member-2")).hasContent("1\nresumed");
     assertThat(dues().inForce(node -> true)).isEmpty();
-    assertThat(dues().unproven(10_000)).isEmpty();
+    assertThat(dues().unproven(DuesTest.clock(10_000, 0, 0))).isEmpty();
     assertThat(failed).isEmpty();
   }
 
@@ -634,7 +634,10 @@ class InjectorTest {
     }
     assertThat(dir.resolve("undone")).exists();
     assertThat(reported).isEmpty();
-    assertThat(dues().unproven(10_000)).singleElement().asString().contains("was not applied");
+    assertThat(dues().unproven(DuesTest.clock(10_000, 0, 0)))
+        .singleElement()
+        .asString()
+        .contains("was not applied");
   }
 
   @Test

@@ -34,12 +34,14 @@ public record OwnSums(
    * @param closing whether it was asked for after the load
    * @param window the latest heartbeat when it came
    * @param tokens the copy's life and history when it was asked for
+   * @param version the copy's, or 0 if its sums give none
    */
-  public record Right(boolean closing, long window, String tokens) {
+  public record Right(boolean closing, long window, String tokens, long version) {
     private static final Comparator<Right> LATER =
         Comparator.comparing(Right::closing)
             .thenComparingLong(Right::window)
-            .thenComparing(Right::tokens);
+            .thenComparing(Right::tokens)
+            .thenComparingLong(Right::version);
   }
 
   /**
@@ -47,15 +49,23 @@ public record OwnSums(
    *
    * @param window one whose heartbeat was sent after the answer had come
    * @param tokens the copy's life and history when its sum was last right
+   * @param wentOn whether the copy has reached that window with those tokens, so that no later
+   *     reload is the cause
    */
-  public record Wrong(Exhibit.Sum sum, long window, String tokens, boolean excused) {
+  public record Wrong(
+      Exhibit.Sum sum, long window, String tokens, boolean wentOn, boolean excused) {
     private static final Comparator<Wrong> LATER =
         Comparator.comparingLong(Wrong::window)
             .thenComparing(one -> one.sum.toString())
+            .thenComparing(Wrong::wentOn)
             .thenComparing(Wrong::excused);
 
     public Wrong excuse() {
-      return new Wrong(sum, window, tokens, true);
+      return new Wrong(sum, window, tokens, wentOn, true);
+    }
+
+    public Wrong confirm() {
+      return new Wrong(sum, window, tokens, true, false);
     }
   }
 

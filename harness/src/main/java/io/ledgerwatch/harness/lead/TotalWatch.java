@@ -62,7 +62,7 @@ final class TotalWatch {
   private long longestNanos;
   private int shortInARow;
   private boolean excused;
-  private long lastRightVersion;
+  private @Nullable String openingTokens;
   private long dueAt;
   private long lastNanos;
 
@@ -127,6 +127,16 @@ final class TotalWatch {
       ask(owed);
     } else if (wrong != null && !isFiled(wrong) && verifiedBeyond(wrong).isPresent()) {
       settle(wrong);
+    } else if (wrong != null && wanted && mayBeAReload(wrong) && showsReloads()) {
+      seeWhetherItGoesOn(wrong);
+    } else if (facts.phase() == RunState.Phase.OPENING && openingTokens == null) {
+      unwanted = new CompletableFuture<>();
+      loop.when(
+          tokens(),
+          (tokens, failure) -> {
+            unwanted = null;
+            openingTokens = tokens;
+          });
     }
   }
 
@@ -173,7 +183,7 @@ final class TotalWatch {
   private void take(OwnTotal.Answer answer, String tokensBefore) {
     Bank bank = keeper.judge().setting().bank();
     String copy = total.copy();
-    Heartbeat shown = Heartbeat.parse(Objects.requireNonNullElse(answer.marker(), ""));
+    Heartbeat shown = heartbeatOf(answer);
     boolean numbered =
         layout.promisesPositions(Objects.requireNonNullElse(copy, layout.members().get(0)))
             && (copy == null || !layout.kind(copy).downstream());
@@ -188,9 +198,13 @@ final class TotalWatch {
             Math.min(
                 shown.floor(), keeper.facts().part(OwnSums.NONE).through().getOrDefault(name, 0L)),
             placed ? answer.version() : Finding.UNBOUNDED);
-    // A member that replays its log from the start says so by its version.
+    // A member that replays its log from the start says so by its version, or else by its tokens.
+    OwnSums.Right last = keeper.facts().part(OwnSums.NONE).right().get(name);
     boolean replays =
-        answer.version() < (numbered ? keeper.facts().heartbeat().floor() : lastRightVersion);
+        placed
+            ? answer.version() < keeper.facts().heartbeat().floor()
+            : (last != null && answer.version() < last.version())
+                || (numbered && !tokensBefore.equals(last == null ? openingTokens : last.tokens()));
     if (shown.floor() == 0 && (replays || sum.isOf(bank))) {
       gaveNone("its snapshot is from before the load");
       return;
@@ -200,14 +214,16 @@ final class TotalWatch {
     if (sum.isOf(bank)) {
       shortInARow = 0;
       excused = false;
-      lastRightVersion = answer.version();
-      keeper.learn(OwnSums.of(name, new OwnSums.Right(askedAfterLoad, latest, tokensBefore)));
+      keeper.learn(
+          OwnSums.of(
+              name, new OwnSums.Right(askedAfterLoad, latest, tokensBefore, answer.version())));
       return;
     }
     // The opening has seen the whole bank on every copy, so even an empty answer is a wrong one.
     // The next heartbeat may be on its way already.
     long window = Math.max(shown.ordinal(), latest) + 2;
-    keeper.learn(OwnSums.of(name, new OwnSums.Wrong(sum, window, whenWhole(tokensBefore), false)));
+    keeper.learn(
+        OwnSums.of(name, new OwnSums.Wrong(sum, window, whenWhole(tokensBefore), false, false)));
     rest(0);
   }
 
@@ -223,9 +239,44 @@ final class TotalWatch {
         : last.tokens();
   }
 
+  private boolean mayBeAReload(OwnSums.Wrong wrong) {
+    return !wrong.wentOn() && wrong.sum().accounts() < keeper.judge().setting().bank().accounts();
+  }
+
+  /** A follower with no history can be emptied and filled under the same tokens. */
+  private boolean showsReloads() {
+    String copy = total.copy();
+    return copy != null
+        && (layout.kind(copy).history() == CopyKind.History.OWN || !layout.kind(copy).downstream());
+  }
+
+  /**
+   * A copy may be emptied before its tokens show the reload, but it then takes no further commits.
+   * The audit may come long after that, so it is not waited for.
+   */
+  private void seeWhetherItGoesOn(OwnSums.Wrong wrong) {
+    CompletableFuture<Void> mine = new CompletableFuture<>();
+    unwanted = mine;
+    askedAt = loop.nanoTime();
+    CompletableFuture<OwnTotal.Answer> later = total.query().ask(mine);
+    loop.when(
+        later.thenCompose(answer -> tokens()),
+        (tokens, failure) -> {
+          rest(restNanos(lastNanos, keeper.judge().setting().bank().accounts()));
+          if (wrong.tokens().equals(tokens)
+              && heartbeatOf(later.join()).ordinal() >= wrong.window()) {
+            keeper.learn(OwnSums.of(name, wrong.confirm()));
+          }
+        });
+  }
+
+  private static Heartbeat heartbeatOf(OwnTotal.Answer answer) {
+    return Heartbeat.parse(Objects.requireNonNullElse(answer.marker(), ""));
+  }
+
   private void settle(OwnSums.Wrong wrong) {
     String copy = total.copy();
-    if (copy == null || wrong.sum().accounts() >= keeper.judge().setting().bank().accounts()) {
+    if (copy == null || !mayBeAReload(wrong)) {
       file(wrong);
       return;
     }
@@ -248,7 +299,7 @@ final class TotalWatch {
   private void settleShort(OwnSums.Wrong wrong, CopyKind kind, CopyState now) {
     boolean ownHistory = kind.history() == CopyKind.History.OWN;
     boolean unchanged = tokens(now).equals(wrong.tokens());
-    if (unchanged && (ownHistory || !kind.downstream() || ++shortInARow >= SHORT_SUMS)) {
+    if (unchanged && (showsReloads() || ++shortInARow >= SHORT_SUMS)) {
       file(wrong);
     } else if (ownHistory
         && !now.history().isEmpty()

@@ -56,6 +56,15 @@ class OwnTotalSimulationTest {
   }
 
   @Test
+  void anEmptySumWithNoPositionIsWrongThoughTheMembersShareTheirPositions() {
+    Schedules.requireAllHold(
+        2,
+        Schedules.where(
+            seed -> new Odd(seed, Strike.NO_MARKER_AND_NO_POSITIONS),
+            one -> !one.modes.contains(Mode.OWN_POSITIONS)));
+  }
+
+  @Test
   void aSumThatOutlastsTheLoadIsAwaited() {
     Schedules.requireAllHold(1, seed -> new Slow(seed, 0));
     Schedules.requireAllHold(1, seed -> new Slow(seed, 1));
@@ -69,6 +78,8 @@ class OwnTotalSimulationTest {
     TORN_AFTER_THE_LOAD(true),
     TORN_WHILE_ANOTHER_COPY_IS_DOWN(true),
     NO_MARKER(true),
+    NO_MARKER_AND_NO_POSITIONS(true),
+    SHORT_LONG_BEFORE_A_REPLACEMENT(true),
     FOLLOWER_ALWAYS_SHORT(true),
     ALWAYS_SHORT_AFTER_A_REPLACEMENT(true),
     MEMBER_REPLAYS_ITS_LOG(false),
@@ -91,7 +102,13 @@ class OwnTotalSimulationTest {
     private long position;
 
     Odd(long seed, Strike strike) {
-      super(strike == Strike.FOLLOWER_NOT_ATOMIC ? -seed : seed, false);
+      super(
+          strike == Strike.FOLLOWER_NOT_ATOMIC ? -seed : seed,
+          false,
+          spec ->
+              strike == Strike.SHORT_LONG_BEFORE_A_REPLACEMENT
+                  ? Specs.delayed(spec, Duration.ofSeconds(8))
+                  : spec);
       this.strike = strike;
       troubled = false;
       victim = strike.name().startsWith("FOLLOWER") ? "follower" : "replica-1";
@@ -111,7 +128,13 @@ class OwnTotalSimulationTest {
       }
       armed = strike == Strike.REFUSED;
       cluster.summing =
-          (copy, right) -> armed && isDue() && copy.equals(victim) ? odd(right) : right;
+          (copy, right) -> given(armed && isDue() && copy.equals(victim) ? odd(right) : right);
+    }
+
+    private OwnTotal.Answer given(OwnTotal.Answer sum) {
+      return strike == Strike.NO_MARKER_AND_NO_POSITIONS
+          ? new OwnTotal.Answer(sum.query(), 0, sum.accounts(), sum.sum(), sum.marker())
+          : sum;
     }
 
     private boolean isDue() {
@@ -130,6 +153,9 @@ class OwnTotalSimulationTest {
           || strike == Strike.FOLLOWER_RELOADED
           || (strike == Strike.ALWAYS_SHORT_AFTER_A_REPLACEMENT && position == 0)) {
         cluster.copy(victim).reseed(500 * World.MILLISECOND);
+      } else if (strike == Strike.SHORT_LONG_BEFORE_A_REPLACEMENT) {
+        world.after(
+            4000 * World.MILLISECOND, () -> cluster.copy(victim).reseed(500 * World.MILLISECOND));
       } else if (strike == Strike.TORN_AND_ITS_LEADER_DIES) {
         world.after(300 * World.MILLISECOND, world.node(leader().orElseThrow())::kill);
       }
@@ -142,7 +168,7 @@ class OwnTotalSimulationTest {
           right.version(),
           right.accounts() - (torn ? 0 : 1),
           right.sum().subtract(BigDecimal.ONE),
-          strike == Strike.NO_MARKER ? null : right.marker());
+          strike.name().startsWith("NO_MARKER") ? null : right.marker());
     }
 
     @Override

@@ -1,0 +1,14 @@
+# Two kinds of wrong total were excused
+
+**Found** by a model tester of the core, with its own record.
+
+- Totals of 0 in 0 accounts passed if they had no position, as none on PostgreSQL has.
+- Under `audit_delay`, a subscriber's total lacked 100 accounts for 8 s. It was then wiped, and the run passed.
+
+**Cause.** `TotalWatch` took position 0, which means "not given", for a member that replays its log from the start. And it compared a short total's tokens only once the audit had passed it, so any reload until then excused it.
+
+**Fix.** With no position, a member replays only if its tokens have changed since it was last whole, or its earlier totals had positions. After a short total the copy is asked on. Once it shows a later heartbeat under the same tokens, that is saved, and no reload excuses the total. The entry no longer says that the stored rows passed their checks, as they may have been replaced unread.
+
+**Not chosen.** Reading the tokens right after the answer would also catch a wipe that follows at once. But a team may stop a subscription, empty its tables, and only then copy them anew. Nothing tells that from damage until the copy takes another commit.
+
+**Test.** `OwnTotalSimulationTest`: `anEmptySumWithNoPosition...`, and the strike `SHORT_LONG_BEFORE_A_REPLACEMENT`.
