@@ -57,6 +57,7 @@ public final class Audit {
   private final Windows windows;
   private final Checks checks;
   private final ReadAudit reads;
+  private final ListAudit lists = new ListAudit();
   private final DoubtAudit doubts;
   private final PathAudit paths;
   private final QueryAudit queries;
@@ -414,7 +415,8 @@ public final class Audit {
               rows,
               join,
               totals);
-      ListAudit.changedPasts(windows, end, keeper.facts().part(FirstLists.NONE))
+      lists
+          .changedPasts(windows, end, keeper.facts().part(FirstLists.NONE))
           .forEach(found -> keeper.learn(Facts.of(found)));
       windows.verify(end);
       judgeReads();

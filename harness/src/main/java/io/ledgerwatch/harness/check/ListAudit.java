@@ -1,40 +1,101 @@
 package io.ledgerwatch.harness.check;
 
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.harness.reads.FirstLists;
+import io.ledgerwatch.harness.reads.FirstLists.Listing;
+import io.ledgerwatch.harness.reads.ListedSums;
 import io.ledgerwatch.harness.reads.Suspicions;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Holds the history that the audit has found sound against what readers were first given of it. */
 final class ListAudit {
-  private ListAudit() {}
+  /** A late list may begin many windows before it ends. */
+  private static final int WINDOWS_KEPT = 4 * FirstLists.WINDOWS_OF_GRACE;
 
-  /** A suspicion for each copy whose past has changed, in the unverified windows through one. */
-  static List<Suspicions> changedPasts(Windows windows, Window end, FirstLists first) {
-    Map<String, Suspicions> found = new TreeMap<>();
+  private record Audited(long after, Heartbeat end, ListedSums sums) {}
+
+  /** For each copy, its windows that have no gap, by the position at which they end. */
+  private final Map<String, Map<Long, Audited>> audited = new TreeMap<>();
+
+  /** A suspicion for each copy whose past has changed, up to a window that is to be verified. */
+  List<Suspicions> changedPasts(Windows windows, Window end, FirstLists first) {
+    long oldest = windows.verified().ordinal() - WINDOWS_KEPT;
+    audited.values().forEach(its -> its.values().removeIf(one -> one.end.ordinal() < oldest));
     Map<String, Long> starts = new HashMap<>(windows.verified().positions);
     for (Window window : windows.unverified()) {
       for (String copy : window.ordinal() <= end.ordinal() ? window.readOn() : Set.<String>of()) {
         long through = window.own(copy);
         Long after = starts.put(copy, through);
         TalliedRead read = window.history(copy);
-        if (after != null
-            && !read.isGap()
-            && first.contradict(copy, after, through, window.heartbeat, read.total())) {
-          found.putIfAbsent(copy, suspicion(copy, after, through));
+        if (after != null && after < through && !read.isGap()) {
+          audited
+              .computeIfAbsent(copy, none -> new HashMap<>())
+              .put(
+                  through, new Audited(after, window.heartbeat, ListedSums.of(read.total(), true)));
         }
       }
     }
-    return List.copyOf(found.values());
+    return audited.entrySet().stream()
+        .flatMap(its -> firstChanged(its.getValue(), first.ofWhole(its.getKey())).stream())
+        .map(ListAudit::suspicion)
+        .toList();
   }
 
-  private static Suspicions suspicion(String copy, long after, long through) {
+  private static Optional<FirstLists.Stretch> firstChanged(
+      Map<Long, Audited> windows, List<Listing> listed) {
+    // The audit ends no window at a heartbeat that was not acknowledged, so one may span several.
+    Set<Listing> begun = new LinkedHashSet<>();
+    for (Listing next : listed) {
+      Stream<Listing> longer =
+          begun.stream().filter(one -> one.isContinuedBy(next)).map(one -> one.and(next));
+      for (Listing one : Stream.concat(Stream.of(next), longer).toList()) {
+        FirstLists.Stretch stretch = one.stretch();
+        if (sums(windows, stretch).filter(one.sums()::contradict).isPresent()) {
+          return Optional.of(stretch);
+        }
+        if (endsWithinAWindow(windows, stretch)) {
+          begun.add(one);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Whether it begins where a window does, and can be compared once it is continued. */
+  private static boolean endsWithinAWindow(Map<Long, Audited> windows, FirstLists.Stretch stretch) {
+    return !windows.containsKey(stretch.through())
+        && windows.keySet().stream().anyMatch(end -> end > stretch.through())
+        && windows.values().stream().anyMatch(window -> window.after == stretch.after());
+  }
+
+  /** What the audit found in a stretch, if its windows make up just that. */
+  private static Optional<ListedSums> sums(Map<Long, Audited> windows, FirstLists.Stretch stretch) {
+    Audited window = windows.get(stretch.through());
+    if (window == null || !window.end.equals(stretch.end())) {
+      return Optional.empty();
+    }
+    ListedSums sums = window.sums;
+    while (window.after != stretch.after()) {
+      window = windows.get(window.after);
+      if (window == null) {
+        return Optional.empty();
+      }
+      sums = sums.plus(window.sums);
+    }
+    return Optional.of(sums);
+  }
+
+  private static Suspicions suspicion(FirstLists.Stretch stretch) {
     return Suspicions.lasting(
-        "the past of " + copy,
-        "%s first listed other changes between its positions %d and %d than it did later, with no restart or failover in between. The later ones are right."
-            .formatted(copy, after, through));
+        "the past of " + stretch.copy(),
+        "%s first listed other changes between its positions %d and %d than it did later, and no restart or failover explains that. The later ones are right."
+            .formatted(stretch.copy(), stretch.after(), stretch.through()));
   }
 }

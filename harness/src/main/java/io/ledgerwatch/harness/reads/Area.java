@@ -18,11 +18,11 @@ import java.util.stream.Stream;
 /**
  * Partitions of one copy that one node reads.
  *
- * @param wholeCopy whether they are all of the copy's
+ * @param part its number among the areas of its copy, of which there are {@code parts}
  * @param readers the nodes that read it, each with the beats of silence for which it waits
  */
 record Area(
-    String copy, List<KeyRange> partitions, boolean wholeCopy, Map<String, Integer> readers) {
+    String copy, List<KeyRange> partitions, int part, int parts, Map<String, Integer> readers) {
   /** Only the reader of a whole copy can tell that a list of changes has half a transfer. */
   private static final int MOST_SHARDS_READ_WHOLE = 4;
 
@@ -51,9 +51,9 @@ record Area(
       for (CopyCalls copy : copies) {
         // Any other copy is read in one snapshot of all its partitions.
         if (copy.hasOwnPast()) {
-          areas.add(new Area(copy.copy(), slices.get(i), slices.size() == 1, new TreeMap<>()));
+          areas.add(new Area(copy.copy(), slices.get(i), i, slices.size(), new TreeMap<>()));
         } else if (i == 0) {
-          areas.add(new Area(copy.copy(), store.partitions(), true, new TreeMap<>()));
+          areas.add(new Area(copy.copy(), store.partitions(), 0, 1, new TreeMap<>()));
         }
       }
     }
@@ -94,6 +94,10 @@ record Area(
       }
     }
     return slices;
+  }
+
+  boolean wholeCopy() {
+    return parts == 1;
   }
 
   private void enlist(List<String> nodes, int patience) {

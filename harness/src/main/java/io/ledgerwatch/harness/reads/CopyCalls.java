@@ -10,6 +10,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.harness.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +74,13 @@ record CopyCalls(Store store, String copy, List<KeyRange> partitions) {
 
   CompletableFuture<Heartbeat> heartbeat() {
     return readNow(new long[] {Heartbeat.KEY}).thenApply(rows -> Heartbeat.read(rows.values(), 0));
+  }
+
+  /** The pages of several ranges, with up to {@code most} changes of each. */
+  CompletableFuture<List<Changes>> changes(
+      List<KeyRange> ranges, long after, long through, int most) {
+    return Futures.all(ranges.stream().map(range -> changes(range, after, through, most)).toList())
+        .thenApply(some -> some.stream().flatMap(List::stream).toList());
   }
 
   /** Pages of changes, which end once there are {@code most}. */

@@ -1,82 +1,98 @@
 package io.ledgerwatch.harness.reads;
 
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.harness.facts.Part;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * What each copy's history held when a reader first listed it, from one heartbeat to the next. The
- * audit may list it much later, and a copy that has mended its past by then must not look sound.
+ * What each copy's history held when readers first listed it, from one heartbeat to a later one.
+ * The audit may list it much later, and a copy that has mended its past by then must not look
+ * sound.
  *
- * @param verified the window through which they are no longer needed
+ * @param verified the window that the audit has verified
  * @param stretches in the order of their heartbeats
  */
 public record FirstLists(long verified, List<Listing> stretches) implements Part<FirstLists> {
   public static final FirstLists NONE = new FirstLists(0, List.of());
 
-  /** Minutes of four copies. The load pauses before the audit falls that far behind. */
-  private static final int MAX_STRETCHES = 4096;
+  /** A list that was on its way while its window was verified is still compared. */
+  public static final int WINDOWS_OF_GRACE = 8;
+
+  /** Minutes of a dozen areas. The load pauses before the audit falls that far behind. */
+  private static final int MAX_STRETCHES = 16_384;
 
   private static final int HEARTBEATS_IN_A_SLICE = 16;
   private static final Comparator<Listing> IN_ORDER =
-      Comparator.<Listing>comparingLong(one -> one.end.ordinal())
-          .thenComparing(Listing::copy)
+      Comparator.<Listing>comparingLong(one -> one.stretch.end.ordinal())
+          .thenComparing(one -> one.stretch.copy)
+          .thenComparingInt(Listing::part)
           .thenComparing(Listing::toString);
 
   /**
-   * The changes above one position of a copy, through that of a heartbeat.
+   * A copy's history above one position, through that of a heartbeat.
    *
-   * @param receipts the fingerprint of {@link PieceTally#transfers}
-   * @param balances that of {@link PieceTally#rows}; null if not all accounts were listed
-   * @param torn whether a commit did not match its receipt, which a later write can hide from both
+   * @param parts how many areas the copy is read in
    */
-  public record Listing(
-      String copy,
-      long after,
-      long through,
-      Heartbeat end,
-      long receipts,
-      @Nullable Long balances,
-      boolean torn) {
-    private Listing and(Listing next) {
-      Long both = balances == null || next.balances == null ? null : balances + next.balances;
-      return new Listing(
-          copy, after, next.through, next.end, receipts + next.receipts, both, torn || next.torn);
+  public record Stretch(String copy, int parts, long after, long through, Heartbeat end) {}
+
+  /**
+   * What one area had in a stretch.
+   *
+   * @param continues whether the copy is known to have taken nothing back since the stretch before
+   */
+  public record Listing(Stretch stretch, int part, ListedSums sums, boolean continues) {
+    /** With the listing that continues it. */
+    public Listing and(Listing next) {
+      Stretch both =
+          new Stretch(
+              stretch.copy, stretch.parts, stretch.after, next.stretch.through, next.stretch.end);
+      return new Listing(both, part, sums.plus(next.sums), continues);
     }
 
-    private boolean differsFrom(PieceTally tally) {
-      return torn
-          || receipts != tally.transfers().fingerprint()
-          || (balances != null && balances != tally.rows().fingerprint());
+    public boolean isContinuedBy(Listing next) {
+      return next.continues && next.stretch.after == stretch.through;
+    }
+
+    private Listing beside(Listing other) {
+      return new Listing(stretch, part, sums.plus(other.sums), continues && other.continues);
     }
   }
 
-  /** Whether a reader has listed the same stretch as the audit, and was given other changes. */
-  public boolean contradict(
-      String copy, long after, long through, Heartbeat end, PieceTally tally) {
-    // The audit ends no window at a heartbeat that was not acknowledged, so one may span several.
-    Set<Listing> begun =
-        new HashSet<>(Set.of(new Listing(copy, after, after, Heartbeat.NONE, 0, 0L, false)));
-    stretches.stream()
-        .filter(one -> one.after >= after && one.through <= through && one.copy.equals(copy))
-        .forEachOrdered(
-            next ->
-                begun.addAll(
-                    begun.stream()
-                        .filter(one -> one.through == next.after)
-                        .map(one -> one.and(next))
-                        .toList()));
-    return begun.stream()
-        .anyMatch(one -> one.through == through && one.end.equals(end) && one.differsFrom(tally));
+  /** In order, the stretches that were listed in every area of a copy, each added up over them. */
+  public List<Listing> ofWhole(String copy) {
+    Map<Stretch, Map<Integer, List<Listing>>> byPart = new LinkedHashMap<>();
+    for (Listing one : stretches) {
+      if (one.stretch.copy.equals(copy)) {
+        byPart
+            .computeIfAbsent(one.stretch, first -> new TreeMap<>())
+            .computeIfAbsent(one.part, first -> new ArrayList<>())
+            .add(one);
+      }
+    }
+    return byPart.entrySet().stream()
+        .filter(one -> one.getValue().size() == one.getKey().parts)
+        .flatMap(one -> addUp(one.getValue().values()))
+        .toList();
+  }
+
+  /** Two nodes may have got different lists of one area. Each of them goes into some sum. */
+  private static Stream<Listing> addUp(Collection<List<Listing>> parts) {
+    return IntStream.range(0, parts.stream().mapToInt(List::size).max().orElse(0))
+        .mapToObj(
+            turn ->
+                parts.stream()
+                    .map(lists -> lists.get(turn % lists.size()))
+                    .reduce(Listing::beside)
+                    .orElseThrow());
   }
 
   @Override
@@ -85,7 +101,7 @@ public record FirstLists(long verified, List<Listing> stretches) implements Part
     return new FirstLists(
         further,
         Stream.concat(stretches.stream(), other.stretches.stream())
-            .filter(one -> one.end.ordinal() > further)
+            .filter(one -> one.stretch.end.ordinal() > further - WINDOWS_OF_GRACE)
             .distinct()
             .sorted(IN_ORDER)
             .limit(MAX_STRETCHES)
@@ -98,7 +114,7 @@ public record FirstLists(long verified, List<Listing> stretches) implements Part
         stretches.stream()
             .collect(
                 Collectors.groupingBy(
-                    one -> one.end.ordinal() / HEARTBEATS_IN_A_SLICE,
+                    one -> one.stretch.end.ordinal() / HEARTBEATS_IN_A_SLICE,
                     TreeMap::new,
                     Collectors.toList()));
     return Stream.concat(

@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -27,9 +26,6 @@ final class HistoryReader implements Reader {
    * Their answers may have died with this node, and it needs rows that were written lately.
    */
   private static final long READ_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-
-  /** It also lists again from the last heartbeat, unless heartbeats have stopped for so long. */
-  private static final long LONGEST_STRETCH_HANDED_ON_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A step that takes no longer than so many small calls is slow only as its copy or link is. */
   private static final int CALLS_IN_A_STEP = 8;
@@ -50,10 +46,13 @@ final class HistoryReader implements Reader {
   private final Deque<Step> lastSteps = new ArrayDeque<>();
   private long position;
   private long steppedAt;
-  private long stretchBeganAt;
+
   private long steps;
   private boolean stepping;
   private boolean overdue;
+
+  /** Whether a call has failed since the last step. */
+  private boolean failed;
 
   /** Goes on from a position, or from the newest if that is 0. */
   HistoryReader(
@@ -73,7 +72,7 @@ final class HistoryReader implements Reader {
 
     slices = new Slices(spec.bank().keys(), loop::nanoTime);
     lists = new Lists(copy, loop, suspects);
-    tallies = new ListTallies(spec.bank(), copy, loop, listener::listed, position);
+    tallies = new ListTallies(spec, area, copy, loop, listener::listed, position);
     receipts = new ShownReceipts(listener::takenBack);
     steppedAt = loop.nanoTime();
     for (KeyRange range : area.partitions()) {
@@ -86,11 +85,7 @@ final class HistoryReader implements Reader {
 
   @Override
   public long position() {
-    long again = lastSteps.isEmpty() ? position : lastSteps.element().after();
-    boolean recent =
-        tallies.stretchStart() > 0
-            && loop.nanoTime() - stretchBeganAt < LONGEST_STRETCH_HANDED_ON_NANOS;
-    return recent ? Math.min(again, tallies.stretchStart()) : again;
+    return tallies.handOver(lastSteps.isEmpty() ? position : lastSteps.element().after());
   }
 
   @Override
@@ -109,15 +104,13 @@ final class HistoryReader implements Reader {
     overdue = false;
     long askedAt = loop.nanoTime();
     loop.when(
-        area.wholeCopy()
-            ? tallies.checkTokens().thenCompose(checked -> copy.newest())
-            : copy.newest(),
+        copy.newest(),
         (newest, failure) -> {
           stepping = failure == null;
           if (stepping) {
             stepTo(newest, loop.nanoTime() - askedAt);
           } else {
-            sweeps.stepped(false);
+            fail();
           }
         });
   }
@@ -136,7 +129,7 @@ final class HistoryReader implements Reader {
     loop.when(
         Futures.all(
             area.partitions().stream()
-                .map(range -> list(slices.of(range, count, step), after, newest, most))
+                .map(range -> copy.changes(slices.of(range, count, step), after, newest, most))
                 .toList()),
         (listed, failure) -> {
           stepping = false;
@@ -148,26 +141,18 @@ final class HistoryReader implements Reader {
             boolean readAll = take(listed, count, most, after, newest);
             // With few changes it is the store that is slow, and less load would not help.
             sweeps.stepped(!(inTime && readAll) && size(listed) > Slices.MANY_CHANGES);
-            if (area.wholeCopy()) {
-              checkWhole(listed, count, most, after, newest);
-            }
+            checkLists(listed, count, most, after, startedAt);
+            failed = false;
             if (overdue) {
               step();
             }
           } else {
-            sweeps.stepped(false);
+            fail();
             if (CopyCalls.isCollected(failure)) {
               skipTo(newest);
             }
           }
         });
-  }
-
-  private CompletableFuture<List<Changes>> list(
-      List<KeyRange> ranges, long after, long through, int most) {
-    return Futures.all(
-            ranges.stream().map(range -> copy.changes(range, after, through, most)).toList())
-        .thenApply(some -> some.stream().flatMap(List::stream).toList());
   }
 
   private void measure(List<List<Changes>> listed, int count, long startedAt) {
@@ -185,17 +170,22 @@ final class HistoryReader implements Reader {
     }
   }
 
-  private void checkWhole(
-      List<List<Changes>> listed, int count, int most, long after, long through) {
+  private void fail() {
+    failed = true;
+    sweeps.stepped(false);
+  }
+
+  private void checkLists(
+      List<List<Changes>> listed, int count, int most, long after, long startedAt) {
     if (listed.stream().anyMatch(pages -> CopyCalls.count(pages) >= most)) {
       tallies.skip();
       return;
     }
-    long start = tallies.stretchStart();
-    tallies.take(listed.stream().flatMap(List::stream).toList(), count == 1);
-    stretchBeganAt = tallies.stretchStart() == start ? stretchBeganAt : loop.nanoTime();
-    if (count == 1) {
-      lists.check(listed, after, through);
+    boolean unbroken = !failed && loop.nanoTime() - startedAt < Lives.UNBROKEN_NANOS;
+    tallies.take(
+        listed.stream().flatMap(List::stream).toList(), after, position, count == 1, unbroken);
+    if (count == 1 && area.wholeCopy()) {
+      lists.check(listed, after, position);
     }
   }
 

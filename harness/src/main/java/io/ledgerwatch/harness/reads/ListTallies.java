@@ -3,131 +3,283 @@ package io.ledgerwatch.harness.reads;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Tallier;
+import io.ledgerwatch.harness.Roster;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.reads.FirstLists.Listing;
 import io.ledgerwatch.wire.Loop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds up the changes that one reader lists of a whole copy, for {@link FirstLists}. A stretch
- * counts only if the copy's tokens were the same before and after it was listed.
+ * Adds up the changes that one reader lists of its area from heartbeat to heartbeat, for {@link
+ * FirstLists}.
+ *
+ * <p>A crash may legally take back commits that were listed, so a stretch counts as it was first
+ * listed if the copy's tokens were the same before and after. Where they do not show that, it is
+ * listed once more as soon as its heartbeat shows. If the audit finds that heartbeat in the same
+ * place, no crash has taken back anything before it.
  */
 final class ListTallies {
+  /** How often the reader of a part of a copy asks where the heartbeats are. */
+  private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /**
+   * A successor lists again from the last heartbeat, unless heartbeats have stopped for so long.
+   */
+  private static final long LONGEST_HANDED_ON_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A fleet's leader hears from hundreds of readers, so each tells of so many windows at once. */
+  private static final int WINDOWS_TOLD_IN_A_FLEET = 8;
+
+  /** Over ten seconds of the full load. Workers stop sooner if no heartbeat commits. */
+  private static final int MOST_HELD_CHANGES = 1 << 21;
+
+  /**
+   * What one step of the reader listed.
+   *
+   * @param before the copy's state at some time before
+   * @param unbroken whether the copy has answered with no error or silence since the step before
+   */
+  private record Listed(
+      List<Changes> pages,
+      long after,
+      long through,
+      boolean allAccounts,
+      CopyState before,
+      boolean unbroken) {}
+
+  /** A heartbeat's commit. */
+  private record Mark(long position, Heartbeat replaced, Heartbeat heartbeat) {
+    static Mark unknownAt(long position) {
+      return new Mark(position, Heartbeat.NONE, Heartbeat.NONE);
+    }
+  }
+
   private final Bank bank;
+  private final Area area;
   private final CopyCalls copy;
   private final CopyKind kind;
   private final Loop loop;
-  private final Consumer<List<FirstLists.Listing>> sink;
-  private final List<FirstLists.Listing> ended = new ArrayList<>();
-  private @Nullable CopyState state;
+  private final Consumer<List<Listing>> sink;
 
-  /** Of the stretch under way. It begins at 0 if it is of no use. */
-  private long after;
+  /** Tokens come from all shards of a copy, so a fleet's many readers do not ask for them. */
+  private final boolean oneOfAFleet;
 
-  private Tallier tallier;
-  private boolean allAccounts;
+  /** The steps since the start, with no gap among them. */
+  private final Deque<Listed> held = new ArrayDeque<>();
+
+  /** Of the stretch under way. It is at 0 if that stretch is of no use. */
+  private Mark start;
+
+  private CopyState state = CopyState.UNKNOWN;
+  private CopyState stateBeforeStep = CopyState.UNKNOWN;
+  private @Nullable Listing untold;
+  private long startedAt;
+  private long lookedAt;
+  private long skips;
+  private boolean hasHeartbeat;
+  private boolean busy;
 
   ListTallies(
-      Bank bank, CopyCalls copy, Loop loop, Consumer<List<FirstLists.Listing>> sink, long after) {
-    this.bank = bank;
+      RunSpec spec,
+      Area area,
+      CopyCalls copy,
+      Loop loop,
+      Consumer<List<Listing>> sink,
+      long after) {
+    bank = spec.bank();
+    this.area = area;
     this.copy = copy;
     kind = copy.store().kind(copy.copy());
     this.loop = loop;
     this.sink = sink;
-    this.after = after;
-    tallier = new Tallier(bank);
-    allAccounts = true;
-  }
-
-  /** Comes between two lists, and never fails. */
-  CompletableFuture<Void> checkTokens() {
-    if (state != null && ended.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return copy.state()
-        .exceptionally(failure -> CopyState.UNKNOWN)
-        .thenAcceptAsync(this::passOn, loop);
+    oneOfAFleet = !area.wholeCopy() && Roster.of(spec).isLarge();
+    start = Mark.unknownAt(after);
+    startedAt = loop.nanoTime();
+    lookedAt = startedAt;
   }
 
   /** Some changes were not listed. */
   void skip() {
-    after = 0;
+    start = Mark.unknownAt(0);
+    held.clear();
+    skips++;
   }
 
-  /** Where the stretch under way began; 0 if that is not known. */
-  long stretchStart() {
-    return after;
+  /** From where a successor must list, if it is to go on from this position at the latest. */
+  long handOver(long position) {
+    boolean recent = start.position > 0 && loop.nanoTime() - startedAt < LONGEST_HANDED_ON_NANOS;
+    return recent ? Math.min(position, start.position) : position;
   }
 
-  /** {@code whole} says whether the pages have all accounts. They always have all other rows. */
-  void take(List<Changes> pages, boolean whole) {
-    long taken = 0;
-    for (Changes page : pages) {
-      for (int i = 0; i < page.size(); i++) {
-        long position = page.versions().get(i);
-        if (page.keys().get(i) == Heartbeat.KEY && position > taken) {
-          add(pages, taken, position, whole);
-          // The audit moves the transfers that a follower applied together with a heartbeat.
-          boolean moved = kind.downstream() && between(pages, position - 1, position).size() > 1;
-          end(moved ? 0 : position, Heartbeat.read(page.after(), i));
-          taken = position;
-        }
-      }
+  /** Takes a step, as {@link Listed} describes it. It always has all rows that are no accounts. */
+  void take(List<Changes> pages, long after, long through, boolean allAccounts, boolean unbroken) {
+    if (!kind.atomic()) {
+      return;
     }
-    add(pages, taken, Long.MAX_VALUE, whole);
-  }
-
-  private void add(List<Changes> pages, long from, long through, boolean whole) {
-    allAccounts &= whole;
-    (from == 0 && through == Long.MAX_VALUE ? pages : List.of(between(pages, from, through)))
-        .forEach(tallier::add);
-  }
-
-  private static Changes between(List<Changes> pages, long after, long through) {
-    Changes some = new Changes(16);
-    for (Changes page : pages) {
-      for (int i = 0; i < page.size(); i++) {
-        if (page.versions().get(i) > after && page.versions().get(i) <= through) {
-          some.add(page, i);
-        }
-      }
-    }
-    return some;
-  }
-
-  private void end(long position, Heartbeat heartbeat) {
-    if (after > 0 && position > after && kind.atomic()) {
-      PieceTally tally = tallier.result();
-      Long balances = allAccounts ? tally.rows().fingerprint() : null;
-      ended.add(
-          new FirstLists.Listing(
-              copy.copy(),
-              after,
-              position,
-              heartbeat,
-              tally.transfers().fingerprint(),
-              balances,
-              allAccounts && !tally.commitsMatchReceipts()));
-    }
-    after = position;
-    tallier = new Tallier(bank);
-    allAccounts = true;
-  }
-
-  private void passOn(CopyState now) {
-    if (state != null && Lives.goesForward(now) && tokens(now).equals(tokens(state))) {
-      sink.accept(List.copyOf(ended));
-    } else if (state != null) {
+    if (held.stream().mapToLong(step -> CopyCalls.count(step.pages)).sum() > MOST_HELD_CHANGES) {
       skip();
     }
-    ended.clear();
-    state = now;
+    held.add(new Listed(pages, after, through, allAccounts, stateBeforeStep, unbroken));
+    stateBeforeStep = state;
+    hasHeartbeat |= area.wholeCopy() && !marks(pages).isEmpty();
+    if (!busy && (area.wholeCopy() ? hasHeartbeat : loop.nanoTime() - lookedAt >= LOOK_NANOS)) {
+      endStretches();
+    }
+  }
+
+  /** Runs beside the reader's steps, which must not wait for other shards than their own. */
+  private void endStretches() {
+    busy = true;
+    hasHeartbeat = false;
+    lookedAt = loop.nanoTime();
+    long skipsBefore = skips;
+    CompletableFuture<List<Changes>> heartbeats =
+        area.wholeCopy()
+            ? CompletableFuture.completedFuture(pages(held))
+            : copy.changes(
+                KeyRange.single(Heartbeat.KEY),
+                held.getFirst().after,
+                held.getLast().through,
+                Integer.MAX_VALUE);
+    CompletableFuture<CopyState> tokens =
+        heartbeats.thenCompose(
+            found ->
+                oneOfAFleet
+                    ? CompletableFuture.completedFuture(CopyState.UNKNOWN)
+                    : copy.state().exceptionally(failure -> CopyState.UNKNOWN));
+    loop.when(
+        tokens,
+        (now, failure) -> {
+          busy = false;
+          if (failure == null && skips == skipsBefore) {
+            state = now;
+            marks(heartbeats.join()).forEach(this::endAt);
+          } else if (failure != null && CopyCalls.isCollected(failure)) {
+            skip();
+          }
+        });
+  }
+
+  private void endAt(Mark end) {
+    if (end.position <= start.position) {
+      return;
+    }
+    if (start.position > 0 && !state.mayGoBack()) {
+      tally(start, end, held.stream().filter(step -> step.after < end.position).toList());
+    }
+    start = end;
+    startedAt = loop.nanoTime();
+    // The step with the heartbeat stays, as its tokens tie the next stretch to this one.
+    held.removeIf(step -> step.through < end.position);
+  }
+
+  private void tally(Mark from, Mark end, List<Listed> steps) {
+    FirstLists.Stretch stretch =
+        new FirstLists.Stretch(
+            copy.copy(), area.parts(), from.position, end.position, end.heartbeat);
+    List<Changes> first = between(pages(steps), from.position, end.position);
+    boolean allAccounts = steps.stream().allMatch(Listed::allAccounts);
+    ListedSums sums = sums(first, allAccounts);
+    CopyState before = steps.get(0).before;
+    boolean hasTokens = Lives.goesForward(before) && Lives.goesForward(state);
+    if (hasTokens && tokens(before).equals(tokens(state))) {
+      tell(new Listing(stretch, area.part(), sums, true), first);
+      return;
+    }
+    boolean unbroken = !hasTokens && steps.stream().allMatch(Listed::unbroken);
+    loop.when(
+        copy.changes(ranges(allAccounts), from.position, end.position, Integer.MAX_VALUE),
+        (second, failure) -> {
+          if (failure != null) {
+            return;
+          }
+          ListedSums again = sums(second, allAccounts);
+          // A failover may be too quick for a silence, but it takes back something that was listed.
+          boolean stands =
+              unbroken && (again.equals(sums) || (allAccounts && hasAll(second, first)));
+          boolean continues = stands && end.replaced.equals(from.heartbeat);
+          tell(new Listing(stretch, area.part(), stands ? sums : again, continues), second);
+        });
+  }
+
+  private List<KeyRange> ranges(boolean allAccounts) {
+    KeyRange wanted = allAccounts ? KeyRange.ALL : Slices.BEYOND_THE_ACCOUNTS;
+    return area.partitions().stream().flatMap(range -> range.intersect(wanted).stream()).toList();
+  }
+
+  private void tell(Listing listing, List<Changes> pages) {
+    long end = listing.stretch().through();
+    // The audit moves the transfers that a follower applied together with a heartbeat.
+    List<Changes> together = kind.downstream() ? between(pages, end - 1, end) : List.of();
+    if (CopyCalls.count(together) > marks(together).size()) {
+      return;
+    }
+    Listing all = untold != null && untold.isContinuedBy(listing) ? untold.and(listing) : listing;
+    boolean waits = oneOfAFleet && all.stretch().end().ordinal() % WINDOWS_TOLD_IN_A_FLEET != 0;
+    untold = waits ? all : null;
+    if (!waits) {
+      sink.accept(List.of(all));
+    }
+  }
+
+  private ListedSums sums(List<Changes> pages, boolean allAccounts) {
+    Tallier tallier = new Tallier(bank);
+    pages.forEach(tallier::add);
+    return ListedSums.of(tallier.result(), allAccounts);
+  }
+
+  private static boolean hasAll(List<Changes> pages, List<Changes> wanted) {
+    return new HashSet<>(ListQuestion.rows(List.of(pages)))
+        .containsAll(ListQuestion.rows(List.of(wanted)));
+  }
+
+  private static List<Changes> pages(Collection<Listed> steps) {
+    return steps.stream().flatMap(step -> step.pages.stream()).toList();
+  }
+
+  private static List<Mark> marks(List<Changes> pages) {
+    List<Mark> marks = new ArrayList<>();
+    for (Changes page : pages) {
+      for (int i = 0; i < page.size(); i++) {
+        if (page.keys().get(i) == Heartbeat.KEY) {
+          marks.add(
+              new Mark(
+                  page.versions().get(i),
+                  Heartbeat.read(page.before(), i),
+                  Heartbeat.read(page.after(), i)));
+        }
+      }
+    }
+    return marks;
+  }
+
+  private static List<Changes> between(List<Changes> pages, long after, long through) {
+    return pages.stream().map(page -> between(page, after, through)).toList();
+  }
+
+  private static Changes between(Changes page, long after, long through) {
+    IntPredicate within = i -> page.versions().get(i) > after && page.versions().get(i) <= through;
+    if (IntStream.range(0, page.size()).allMatch(within)) {
+      return page;
+    }
+    Changes some = new Changes(16);
+    IntStream.range(0, page.size()).filter(within).forEach(i -> some.add(page, i));
+    return some;
   }
 
   private static List<String> tokens(CopyState state) {

@@ -22,7 +22,7 @@ final class Lives<T> {
   /**
    * Where an adapter cannot tell: no copy is stopped and started again between answers this close.
    */
-  private static final long UNBROKEN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  static final long UNBROKEN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   private static final int MAX_WAITING = 64;
 

@@ -40,6 +40,9 @@ public final class Slices {
   /** A slow step with fewer changes is the store's doing, and slices would not help. */
   static final int MANY_CHANGES = 4000;
 
+  static final KeyRange BEYOND_THE_ACCOUNTS =
+      new KeyRange(Keys.of(Keys.RECEIPTS, 0), KeyRange.ALL.to());
+
   private final KeyRange accounts;
   private final LongSupplier nanoTime;
   private long rate;
@@ -92,10 +95,9 @@ public final class Slices {
     long size = own.to() - own.from();
     long width = (size - 1) / count + 1;
     long from = own.from() + step % ((size - 1) / width + 1) * width;
-    KeyRange others = new KeyRange(Keys.of(Keys.RECEIPTS, 0), KeyRange.ALL.to());
     return Stream.concat(
             Stream.of(new KeyRange(from, Math.min(from + width, own.to()))),
-            partition.intersect(others).stream())
+            partition.intersect(BEYOND_THE_ACCOUNTS).stream())
         .toList();
   }
 

@@ -5,16 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.RowHistory;
+import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.capture.Tallier;
 import io.ledgerwatch.harness.sim.SimNode;
+import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Two transfers each move 1 from account 0 to account 1, between heartbeats at 10 and 13. */
@@ -24,6 +33,12 @@ class ListTalliesTest {
 
   private final World world = new World(1);
   private final MisreadStore store = new MisreadStore(world, BANK);
+  private Changes second = listed(true);
+  private boolean unbroken = true;
+
+  ListTalliesTest() {
+    store.state = inTerm("1");
+  }
 
   @Test
   void aLegThatWasFilledInLaterShowsThoughTheNextWriteHadCoveredIt() {
@@ -36,21 +51,75 @@ class ListTalliesTest {
     assertThat(contradictsTheAudit(listed(false), () -> store.state = inTerm("2"))).isFalse();
   }
 
+  @Test
+  void aTransferThatWasFilledInAtOnceShowsOnACopyThatGivesNoTokens() {
+    store.state = CopyState.UNKNOWN;
+
+    assertThat(contradictsTheAudit(listed(true), () -> {})).isFalse();
+    assertThat(contradictsTheAudit(without(11), () -> {})).isTrue();
+  }
+
+  @Test
+  void withNoTokensASilenceOrACommitThatWasTakenBackStandsForAFailover() {
+    store.state = CopyState.UNKNOWN;
+    Changes otherBranch = without(11);
+    otherBranch.add(11, Streams.slotKey(2, 0, 64), null, "0 0 1 1".getBytes(US_ASCII));
+
+    assertThat(contradictsTheAudit(otherBranch, () -> {})).isFalse();
+    unbroken = false;
+    assertThat(contradictsTheAudit(without(11), () -> {})).isFalse();
+  }
+
+  @Test
+  void noFailoverExplainsWhatIsStillMissingOnceTheHeartbeatShows() {
+    second = without(11);
+
+    assertThat(contradictsTheAudit(without(11), () -> store.state = inTerm("2"))).isTrue();
+  }
+
   private boolean contradictsTheAudit(Changes first, Runnable meanwhile) {
     SimNode node = world.start("auditor-1");
+    Store listsAgain =
+        new ForwardingStore(store.connect(node)) {
+          @Override
+          public Optional<RowHistory> history() {
+            return Optional.of(
+                (copy, range, after, through, pages) ->
+                    CompletableFuture.completedFuture(second).thenAccept(pages));
+          }
+        };
     List<FirstLists.Listing> told = new ArrayList<>();
-    store.state = inTerm("1");
+    Area area = new Area("primary", List.of(KeyRange.ALL), 0, 1, Map.of());
+    CopyCalls copy = new CopyCalls(listsAgain, "primary", area.partitions());
     ListTallies tallies =
-        new ListTallies(
-            BANK, new CopyCalls(store.connect(node), "primary"), node, told::addAll, 10);
-    world.runUntil(tallies.checkTokens()::isDone, Duration.ofSeconds(1));
-    tallies.take(List.of(first), true);
+        new ListTallies(Specs.of(BANK, 1, 1, 1, 1, 3), area, copy, node, told::addAll, 0);
+    // The first heartbeat has the tokens asked for, and the next begins the stretch.
+    for (long position = 8; position <= 10; position++) {
+      Changes page = new Changes(1);
+      page.add(position, Heartbeat.KEY, null, new Heartbeat(1, position, 1).bytes());
+      tallies.take(List.of(page), position - 1, position, true, true);
+      world.run(Duration.ofMillis(40));
+    }
+    told.clear();
     meanwhile.run();
-    world.runUntil(tallies.checkTokens()::isDone, Duration.ofSeconds(1));
+    tallies.take(List.of(first), 10, 13, true, unbroken);
+    world.run(Duration.ofSeconds(1));
 
     Tallier audit = new Tallier(BANK);
     audit.add(listed(true));
-    return new FirstLists(0, told).contradict("primary", 10, 13, END, audit.result());
+    assertThat(told)
+        .extracting(FirstLists.Listing::stretch)
+        .containsExactly(new FirstLists.Stretch("primary", 1, 10, 13, END));
+    return told.get(0).sums().contradict(ListedSums.of(audit.result(), true));
+  }
+
+  private static Changes without(long commit) {
+    Changes all = listed(true);
+    Changes rest = new Changes(8);
+    IntStream.range(0, all.size())
+        .filter(i -> all.versions().get(i) != commit)
+        .forEach(i -> rest.add(all, i));
+    return rest;
   }
 
   private static Changes listed(boolean whole) {

@@ -664,13 +664,14 @@ class ReadersTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "first lists are not compared if several nodes share a copy",
-      failsWith = "the first lists")
   void soItIsWhereSeveralNodesShareACopy() {
     accountShards = 6;
     spec = Specs.of(BANK, 1, 500, 1, 1, 5);
+
     theAuditIsToldWhatHistoryFirstListed();
+    assertThat(new FirstLists(0, listed).ofWhole("replica-1"))
+        .isNotEmpty()
+        .allMatch(one -> one.stretch().parts() == 2);
   }
 
   @Test

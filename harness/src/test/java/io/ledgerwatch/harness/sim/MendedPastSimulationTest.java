@@ -1,7 +1,9 @@
 package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Bank;
@@ -11,27 +13,57 @@ import io.ledgerwatch.harness.sim.store.Mode;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A member's history lacks a transfer, or one leg, for every reader. The audit is given all of it.
  */
 class MendedPastSimulationTest {
+  /** With more auditors than copies, several share each copy of six shards. */
+  enum Setup {
+    ONE_READER(3),
+    NO_TOKENS(3),
+    TWO_READERS(9),
+    A_FLEET(18);
+
+    private final int auditors;
+
+    Setup(int auditors) {
+      this.auditors = auditors;
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void theRunCannotPass(boolean wholeTransfer) {
-    Schedules.requireAllHold(4, seed -> new MendedPast(seed, wholeTransfer));
+    Schedules.requireAllHold(4, seed -> new MendedPast(seed, wholeTransfer, Setup.ONE_READER));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NO_TOKENS", "TWO_READERS", "A_FLEET"})
+  void norCanItHoweverTheCopyIsRead(Setup setup) {
+    Schedules.requireAllHold(2, seed -> new MendedPast(seed, seed % 2 == 0, setup));
   }
 
   private static final class MendedPast extends RunSchedule {
     private final boolean wholeTransfer;
+    private final Setup setup;
     private boolean armed;
     private long position;
     private long account;
 
-    MendedPast(long seed, boolean wholeTransfer) {
-      super(seed, false, drawn -> Specs.of(new Bank(seed, 3000, 3_000_000, 0, 5), 2, 14, 2, 1, 3));
+    MendedPast(long seed, boolean wholeTransfer, Setup setup) {
+      super(
+          seed,
+          false,
+          drawn -> Specs.of(new Bank(seed, 3000, 3_000_000, 0, 5), 2, 14, 2, 1, setup.auditors));
+      this.setup = setup;
+      if (setup == Setup.NO_TOKENS) {
+        cluster.telling = state -> CopyState.UNKNOWN;
+      }
       this.wholeTransfer = wholeTransfer;
       troubled = false;
       reading = true;
@@ -56,6 +88,15 @@ class MendedPastSimulationTest {
     @Override
     Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
+        @Override
+        public List<KeyRange> partitions() {
+          return setup.auditors == 3
+              ? super.partitions()
+              : LongStream.range(0, 6)
+                  .mapToObj(n -> new KeyRange(500 * n, n < 5 ? 500 * (n + 1) : KeyRange.ALL.to()))
+                  .toList();
+        }
+
         @Override
         public Optional<RowHistory> history() {
           return super.history()
