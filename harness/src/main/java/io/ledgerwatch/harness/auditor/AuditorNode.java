@@ -361,7 +361,10 @@ public final class AuditorNode {
             ? heard.order().within(RunEpochs.of(tools.store(), keeper.facts())).at(time.now())
             : new Load.Order(Load.Mode.STOP, 0);
     return new WorkerLink.Answer(
-        order, told == null ? null : reads.known().of(told.raised().keySet()), reads.moment());
+        order,
+        told == null ? null : reads.known().of(told.raised().keySet()),
+        reads.moment(),
+        reads.loadMustWait());
   }
 
   private boolean hearsWorkingLeader() {

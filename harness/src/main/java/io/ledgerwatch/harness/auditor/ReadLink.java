@@ -17,6 +17,7 @@ import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Tails;
 import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.reads.BalanceChange;
+import io.ledgerwatch.harness.reads.CallsToWait;
 import io.ledgerwatch.harness.reads.FirstLists;
 import io.ledgerwatch.harness.reads.JudgedChanges;
 import io.ledgerwatch.harness.reads.Readers;
@@ -49,6 +50,9 @@ final class ReadLink implements Readers.Listener {
 
   private static final Duration LEARN_PERIOD = Duration.ofMillis(250);
 
+  /** A little longer than from one of a reader's calls to the next, as other nodes hear them. */
+  private static final long WAIT_NANOS = Duration.ofMillis(300).toNanos();
+
   private final Loop loop;
   private final Store store;
   private final OpenFeeds feeds;
@@ -60,6 +64,8 @@ final class ReadLink implements Readers.Listener {
   private final Map<String, Long> filed = new HashMap<>();
 
   private long periods;
+  private CallsToWait calls;
+  private long waitUntil;
   private volatile Optional<Reading> due = Optional.empty();
   private volatile boolean underLoad;
   private volatile long verifiedWindow;
@@ -74,6 +80,8 @@ final class ReadLink implements Readers.Listener {
     this.store = store;
     this.keeper = keeper;
     feeds = new OpenFeeds(store, loop::nanoTime);
+    calls = keeper.facts().part(CallsToWait.NONE);
+    waitUntil = loop.nanoTime();
     loop.every(PERIOD, this::readBook);
   }
 
@@ -127,6 +135,11 @@ final class ReadLink implements Readers.Listener {
     return keeper.facts().part(Suspicions.NONE);
   }
 
+  /** Whether some node's reader has just said that it is behind. */
+  boolean loadMustWait() {
+    return loop.nanoTime() - waitUntil < 0;
+  }
+
   SuspicionBook.Moment moment() {
     Progress progress = keeper.facts().progress();
     return new SuspicionBook.Moment(
@@ -147,6 +160,10 @@ final class ReadLink implements Readers.Listener {
     verifiedWindow = facts.verifiedWindow();
     due = Optional.of(facts.part(Reading.NONE)).filter(any -> isDue());
     underLoad = facts.phase() == Phase.LOAD && !facts.clock().paused();
+    if (!facts.part(CallsToWait.NONE).equals(calls)) {
+      calls = facts.part(CallsToWait.NONE);
+      waitUntil = loop.nanoTime() + WAIT_NANOS;
+    }
   }
 
   private boolean isDue() {
@@ -181,6 +198,11 @@ final class ReadLink implements Readers.Listener {
   @Override
   public void listed(List<FirstLists.Listing> stretches) {
     loop.execute(() -> keeper.learn(Facts.of(new FirstLists(verifiedWindow, stretches))));
+  }
+
+  @Override
+  public void behind() {
+    loop.execute(() -> keeper.learn(Facts.of(keeper.facts().part(CallsToWait.NONE).next())));
   }
 
   @Override

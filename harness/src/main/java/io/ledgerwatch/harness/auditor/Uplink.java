@@ -23,6 +23,9 @@ final class Uplink {
   /** A node that has had no answer for so many rounds cannot be steered. */
   private static final int DEAF_ROUNDS = 10;
 
+  /** More than it takes to find another contact while two thirds of them are up. */
+  private static final int SILENT_ROUNDS = 3;
+
   /** A large network lets an idle path go cold, and then it is slow just when it is needed. */
   private static final int WARMING_ROUNDS = 25;
 
@@ -53,6 +56,7 @@ final class Uplink {
   private long answered;
   private long nearHeard;
   private long othersHeard;
+  private long anyHeard;
 
   Uplink(
       Network network,
@@ -79,6 +83,11 @@ final class Uplink {
   /** The same, or a leader's word comes through this node's own auditor. */
   boolean hears() {
     return hearsOthers() || sent - answered <= DEAF_ROUNDS;
+  }
+
+  /** Whether its last few calls have had no answer at all, not even that there is no leader. */
+  boolean hearsNobody() {
+    return sent - anyHeard >= SILENT_ROUNDS;
   }
 
   /**
@@ -119,6 +128,7 @@ final class Uplink {
               failure == null || CallException.of(failure).kind() == CallException.Kind.REFUSED;
           exchanges.end(node, round, heard);
           if (heard) {
+            anyHeard = sent;
             othersHeard = node.equals(network.self()) ? othersHeard : sent;
             nearHeard = isNear ? sent : nearHeard;
           }

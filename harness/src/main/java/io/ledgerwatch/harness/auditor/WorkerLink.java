@@ -31,8 +31,15 @@ public final class WorkerLink {
    * An auditor's answer.
    *
    * @param suspicions what has become of the node's own; null if it has told of none
+   * @param readersBehind whether the load must wait for them
    */
-  record Answer(Load.Order order, @Nullable Suspicions suspicions, SuspicionBook.Moment now) {}
+  record Answer(
+      Load.Order order,
+      @Nullable Suspicions suspicions,
+      SuspicionBook.Moment now,
+      boolean readersBehind) {}
+
+  private boolean readersBehind;
 
   /** Starts checking in, on the workers' own loop. */
   public WorkerLink(RunSpec spec, Network network, Loop loop, Load load, SuspicionBook book) {
@@ -43,6 +50,8 @@ public final class WorkerLink {
           Answer answer = reply.json(Answer.class);
           book.hear(Objects.requireNonNullElse(answer.suspicions, Suspicions.NONE), answer.now);
           if (newest) {
+            readersBehind = answer.readersBehind;
+            load.waitForReaders(readersBehind);
             load.direct(answer.order);
           }
           return contact.equals(network.self()) ? Uplink.Standing.BUSY : Uplink.Standing.GOOD;
@@ -54,6 +63,8 @@ public final class WorkerLink {
           Suspicions own = book.all().equals(Suspicions.NONE) ? null : book.all();
           Out body =
               new Out().json(new CheckIn(load.status(), own, uplink.hears(), uplink.hearsOthers()));
+          // Any contact that is up takes the reading over. If none answers, nobody may be reading.
+          load.waitForReaders(readersBehind || uplink.hearsNobody());
           uplink.call(free -> body);
         });
   }

@@ -8,6 +8,7 @@ import io.ledgerwatch.harness.auditor.FollowerMarks;
 import io.ledgerwatch.harness.check.LastBalances;
 import io.ledgerwatch.harness.check.PassedWindows;
 import io.ledgerwatch.harness.check.WindowEnds;
+import io.ledgerwatch.harness.reads.CallsToWait;
 import io.ledgerwatch.harness.reads.FirstLists;
 import io.ledgerwatch.harness.reads.JudgedChanges;
 import io.ledgerwatch.harness.reads.Reading;
@@ -28,6 +29,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = JudgedChanges.class, name = "judged-changes"),
   @JsonSubTypes.Type(value = LastBalances.class, name = "last-balances"),
   @JsonSubTypes.Type(value = FirstLists.class, name = "first-lists"),
+  @JsonSubTypes.Type(value = CallsToWait.class, name = "calls-to-wait"),
   @JsonSubTypes.Type(value = Proof.class, name = "proof"),
   @JsonSubTypes.Type(value = Tails.class, name = "tails"),
   @JsonSubTypes.Type(value = HeldChecks.class, name = "checks"),

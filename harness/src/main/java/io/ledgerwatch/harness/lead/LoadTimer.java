@@ -73,8 +73,15 @@ final class LoadTimer {
 
   /** The time under load after which the run closes, as far as is known now. */
   private long dueMillis() {
-    Duration more = unread().isPresent() ? spec.maxPause() : Duration.ZERO;
-    return faults.needLoad() ? Long.MAX_VALUE : spec.duration().plus(more).toMillis();
+    return faults.needLoad() ? Long.MAX_VALUE : spec.duration().plus(timeToRead()).toMillis();
+  }
+
+  /** For how long the load may go on, to make up reads. Readers' delays add up over a long run. */
+  private Duration timeToRead() {
+    if (keeper.facts().part(Reading.NONE).tooFewAnswers().isPresent()) {
+      return spec.maxPause();
+    }
+    return unread().isPresent() ? spec.maxPause().plus(spec.duration()) : Duration.ZERO;
   }
 
   /** Rules out a pass if the load is about to end, and reads that need it are still owed. */
@@ -142,8 +149,18 @@ final class LoadTimer {
     if (!found.settled().outages().isEmpty()) {
       keeper.learn(Facts.of(new Outages(found.settled().outages())));
     }
+    // Workers go on while a leader is late to end the load. Their commits count, so their time
+    // does.
+    long beyond = Math.max(0, found.loadMillis() - dueMillis());
+    long overrun =
+        recent
+            .effort()
+            .commits()
+            .millisWithin(clock.elapsedMillis() - beyond, clock.elapsedMillis());
     keeper.learn(
-        Facts.of(Phase.LOAD, clock.loaded(millis, reachesStore ? millis : 0, found, dueMillis())));
+        Facts.of(
+            Phase.LOAD,
+            clock.loaded(millis, reachesStore ? millis : 0, found, dueMillis() + overrun)));
   }
 
   /** Rules out a pass if a pause was too long. Under load, only once this leader can know. */

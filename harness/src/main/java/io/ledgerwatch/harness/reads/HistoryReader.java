@@ -4,6 +4,7 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayDeque;
@@ -18,7 +19,7 @@ import java.util.concurrent.TimeUnit;
  * timestamps.
  */
 final class HistoryReader implements Reader {
-  /** After this long without a step, the history in between is skipped. */
+  /** After this long without a step, a reader goes on from where another has got to. */
   private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /**
@@ -44,7 +45,16 @@ final class HistoryReader implements Reader {
   private final ShownReceipts receipts;
   private final List<PartitionReader> partitions = new ArrayList<>();
   private final Deque<Step> lastSteps = new ArrayDeque<>();
+
+  /**
+   * How far it may be behind before the load waits: half a brief fault, as word to the workers
+   * takes the other half. Among a fleet's readers one always is, so there it must be late indeed.
+   */
+  private final long waitAfterNanos;
+
   private long position;
+  private long anotherAt;
+  private long callNanos;
   private long steppedAt;
 
   private long steps;
@@ -53,6 +63,8 @@ final class HistoryReader implements Reader {
 
   /** Whether a call has failed since the last step. */
   private boolean failed;
+
+  private boolean listFailed;
 
   /** Goes on from a position, or from the newest if that is 0. */
   HistoryReader(
@@ -74,6 +86,7 @@ final class HistoryReader implements Reader {
     lists = new Lists(copy, loop, suspects);
     tallies = new ListTallies(spec, area, copy, loop, listener::listed, position);
     receipts = new ShownReceipts(listener::takenBack);
+    waitAfterNanos = Sweeps.BRIEF_FAULT_NANOS / (Roster.of(spec).isLarge() ? 1 : 2);
     steppedAt = loop.nanoTime();
     for (KeyRange range : area.partitions()) {
       int number = partitions.size();
@@ -89,6 +102,26 @@ final class HistoryReader implements Reader {
   }
 
   @Override
+  public void anotherIsAt(long theirs) {
+    anotherAt = theirs;
+  }
+
+  @Override
+  public boolean needsLoadToWait() {
+    long lag = loop.nanoTime() - steppedAt;
+    // A list that takes longer still may be hanging, and no wait of the load would end that.
+    boolean fallsBehind =
+        isSlow(lag, waitAfterNanos)
+            && lag < MAX_LAG_NANOS
+            && slices.changesIn(lag) > Slices.MANY_CHANGES;
+    return !failed && sweeps.isAnswered() && (fallsBehind || sweeps.isBehind());
+  }
+
+  private boolean isSlow(long stepNanos, long limitNanos) {
+    return stepNanos >= Math.max(limitNanos, CALLS_IN_A_STEP * callNanos);
+  }
+
+  @Override
   public void tick() {
     if (position > 0) {
       partitions.forEach(partition -> partition.tick(position));
@@ -99,7 +132,11 @@ final class HistoryReader implements Reader {
     }
   }
 
+  /** Lists no commit while there is no room to read it back. */
   private void step() {
+    if (!partitions.stream().allMatch(PartitionReader::hasRoom)) {
+      return;
+    }
     stepping = true;
     overdue = false;
     long askedAt = loop.nanoTime();
@@ -108,17 +145,24 @@ final class HistoryReader implements Reader {
         (newest, failure) -> {
           stepping = failure == null;
           if (stepping) {
-            stepTo(newest, loop.nanoTime() - askedAt);
+            callNanos = loop.nanoTime() - askedAt;
+            stepTo(newest);
           } else {
             fail();
           }
         });
   }
 
-  private void stepTo(long newest, long callNanos) {
-    boolean late = loop.nanoTime() - steppedAt > MAX_LAG_NANOS;
-
-    if (position == 0 || newest < position || late) {
+  private void stepTo(long newest) {
+    long lag = loop.nanoTime() - steppedAt;
+    boolean late = lag > MAX_LAG_NANOS;
+    if (position == 0 || newest < position) {
+      skipTo(newest);
+    } else if (late && anotherAt > position) {
+      skipTo(Math.min(anotherAt, newest));
+    } else if (late && (listFailed || slices.changesIn(lag) > slices.mostChanges())) {
+      // The load waits for readers, so the copy was away. Its backlog would keep this reader from
+      // the new commits, and the audit reads it.
       skipTo(newest);
     }
     long after = position;
@@ -133,11 +177,10 @@ final class HistoryReader implements Reader {
                 .toList()),
         (listed, failure) -> {
           stepping = false;
+          listFailed = failure != null;
           if (failure == null) {
             measure(listed, count, startedAt);
-            boolean inTime =
-                loop.nanoTime() - startedAt
-                    < Math.max(Sweeps.BRIEF_FAULT_NANOS, CALLS_IN_A_STEP * callNanos);
+            boolean inTime = !isSlow(loop.nanoTime() - startedAt, Sweeps.BRIEF_FAULT_NANOS);
             boolean readAll = take(listed, count, most, after, newest);
             // With few changes it is the store that is slow, and less load would not help.
             sweeps.stepped(!(inTime && readAll) && size(listed) > Slices.MANY_CHANGES);
@@ -213,7 +256,7 @@ final class HistoryReader implements Reader {
         partition.forget();
         readAll = false;
       } else {
-        readAll &= partition.listed(listed.get(i), after, through, whole);
+        partition.listed(listed.get(i), after, through, whole);
       }
       if (partition.isEmpty()) {
         sweeps.read(i, 0);

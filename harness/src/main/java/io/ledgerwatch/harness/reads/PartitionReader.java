@@ -62,15 +62,14 @@ final class PartitionReader {
    * Takes changes of the partition, and reads the rows that they wrote.
    *
    * @param all whether they are all that it had since the last call
-   * @return false if too many reads are under way for these rows to be read
    */
-  boolean listed(List<Changes> pages, long after, long through, boolean all) {
+  void listed(List<Changes> pages, long after, long through, boolean all) {
     if (pages.isEmpty()) {
       if (recent != null && all) {
         recent = recent.first(FEW_ROWS, through);
       }
       readAgain(through);
-      return true;
+      return;
     }
     long now = loop.nanoTime();
     if (now - keptOldAt >= OLD_READ_NANOS) {
@@ -82,7 +81,12 @@ final class PartitionReader {
     }
     RowSample written = RowSample.after(pages, after, through);
     recent = written.first(FEW_ROWS, through);
-    return read(written, MAX_IN_FLIGHT);
+    read(written);
+  }
+
+  /** Whether few enough reads are under way for it to take more changes. */
+  boolean hasRoom() {
+    return inFlight < MAX_IN_FLIGHT;
   }
 
   /** Goes on reading while history is slow to come. */
@@ -104,10 +108,13 @@ final class PartitionReader {
   }
 
   private void readAgain(long position) {
+    if (inFlight >= MAX_REPEATS) {
+      return;
+    }
     if (recent != null) {
-      read(recent, MAX_REPEATS);
+      read(recent);
     } else if (someAccounts.length > 0) {
-      read(new RowSample(position, position, someAccounts, null), MAX_REPEATS);
+      read(new RowSample(position, position, someAccounts, null));
     } else {
       readAt = loop.nanoTime();
     }
@@ -118,13 +125,9 @@ final class PartitionReader {
     return recent == null && someAccounts.length == 0;
   }
 
-  private boolean read(RowSample sample, int mostInFlight) {
-    if (inFlight >= mostInFlight) {
-      return false;
-    }
+  private void read(RowSample sample) {
     readAt = loop.nanoTime();
     send(sample);
-    return true;
   }
 
   private void send(RowSample sample) {

@@ -7,4 +7,12 @@ interface Reader {
 
   /** The position from which a successor should list the area's changes; 0 if there is none. */
   long position();
+
+  /** Takes the position that another node's reader of the same area has reached. */
+  default void anotherIsAt(long position) {}
+
+  /** Whether it is so far behind the load that it would read further commits too late. */
+  default boolean needsLoadToWait() {
+    return false;
+  }
 }

@@ -49,6 +49,9 @@ public final class Readers {
     /** The audit must find these stretches of history as they were listed. */
     default void listed(List<FirstLists.Listing> stretches) {}
 
+    /** Is called at each beat for as long as the load must wait for one of this node's readers. */
+    default void behind() {}
+
     /** Takes the open suspicions of another node's readers. */
     default void suspected(Suspicions theirs) {}
 
@@ -206,6 +209,9 @@ public final class Readers {
                   (node, beat) -> beats.computeIfAbsent(node, none -> new ArrayList<>()).add(beat));
             });
     reading = known.merge(new Reading(own, 0, 0));
+    if (turns.values().stream().anyMatch(Turn::needsLoadToWait)) {
+      listener.behind();
+    }
 
     Map<List<Turn.Beat>, Out> bodies = new HashMap<>();
     beats.forEach(

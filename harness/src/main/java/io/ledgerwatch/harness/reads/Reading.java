@@ -36,11 +36,8 @@ public record Reading(List<AreaReading> areas, long judged, long owedMillis)
    */
   private static final int OWED_PART_OF_THE_LOAD = 4;
 
-  /** For how much of the load each area must have had a reader that asked, and kept up with it. */
-  private static final double OWED_SHARE_KEPT_UP = 0.9;
-
-  /** Besides that share, for the readers to hear that load runs, and the leader to hear of them. */
-  private static final long ALLOWED_MILLIS = 5000;
+  /** Readers hear late that load runs, and the leader hears late of their last reads. */
+  private static final long UNHEARD_MILLIS = 2000;
 
   /** One area in so many may be slow without lowering the load, while it passes no commit over. */
   private static final int AREAS_FOR_A_SLOW_ONE = 20;
@@ -77,9 +74,18 @@ public record Reading(List<AreaReading> areas, long judged, long owedMillis)
 
   /** Why the reading under load is not enough yet. */
   public Optional<Reason> shortfall() {
-    long keptUp = (long) (OWED_SHARE_KEPT_UP * OWED_PART_OF_THE_LOAD * owedMillis) - ALLOWED_MILLIS;
-    return shortfall(AreaReading::loadedMillis, owedMillis, "answered reads of single rows")
-        .or(() -> shortfall(AreaReading::keptUpMillis, keptUp, "had a reader that kept up"));
+    return tooFewAnswers()
+        .or(
+            () ->
+                shortfall(
+                    AreaReading::keptUpMillis,
+                    OWED_PART_OF_THE_LOAD * owedMillis - UNHEARD_MILLIS,
+                    "had a reader that kept up"));
+  }
+
+  /** The part of the {@link #shortfall} that is a copy's doing, and not its readers'. */
+  public Optional<Reason> tooFewAnswers() {
+    return shortfall(AreaReading::loadedMillis, owedMillis, "answered reads of single rows");
   }
 
   private Optional<Reason> shortfall(ToLongFunction<AreaReading> millis, long owed, String what) {

@@ -81,6 +81,11 @@ public final class Slices {
     return slowSteps >= SLOW_STEPS && nanoTime.getAsLong() - keptUpAt > MEASURED_NANOS;
   }
 
+  /** About how many changes the load makes in this area in some time. */
+  long changesIn(long nanos) {
+    return rate * TimeUnit.NANOSECONDS.toMillis(nanos) / 1000;
+  }
+
   /** Where a list of changes is cut. A copy that catches up lists more than is worth reading. */
   int mostChanges() {
     return (int) Math.max(LEAST_IN_A_LIST, Math.min(SECONDS_IN_A_LIST * rate, 1 << 22));

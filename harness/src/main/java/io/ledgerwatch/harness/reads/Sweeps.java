@@ -37,6 +37,7 @@ final class Sweeps {
   private AreaReading known;
   private long sweptAt;
   private long askedAt;
+  private long answeredAt;
   private long changes;
   private int missedInARow;
   private boolean hasRead;
@@ -51,6 +52,7 @@ final class Sweeps {
     partitions = area.partitions().size();
     known = AreaReading.none(area.copy());
     askedAt = nanoTime.getAsLong();
+    answeredAt = askedAt - BRIEF_FAULT_NANOS;
   }
 
   /** Notes that it is this node's turn from now on. */
@@ -69,6 +71,13 @@ final class Sweeps {
     return missedInARow > 0;
   }
 
+  /**
+   * Whether every partition has just answered. A copy that gives no answers gives no wrong ones.
+   */
+  boolean isAnswered() {
+    return nanoTime.getAsLong() - answeredAt < BRIEF_FAULT_NANOS / 2;
+  }
+
   /** Notes that a partition has answered, and that this many of its rows were judged. */
   void read(int partition, int rows) {
     hasRead = true;
@@ -78,6 +87,7 @@ final class Sweeps {
       return;
     }
     answered.clear();
+    answeredAt = nanoTime.getAsLong();
     add(
         Map.of(
             Count.CHECKED, (long) rows, Count.SWEEPS, 1L, Count.LOADED_MILLIS, takeLoadedMillis()));

@@ -101,6 +101,13 @@ public record Spans(@JsonValue List<Span> all) {
     return all.isEmpty() ? 0 : last().to;
   }
 
+  /** For how long events kept happening between two moments. */
+  public long millisWithin(long from, long to) {
+    return all.stream()
+        .mapToLong(span -> Math.max(0, Math.min(to, span.to) - Math.max(from, span.from)))
+        .sum();
+  }
+
   /** The gaps between the spans, in order. */
   List<Gap> gaps() {
     return IntStream.range(1, all.size())

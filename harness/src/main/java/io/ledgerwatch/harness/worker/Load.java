@@ -20,6 +20,12 @@ public interface Load {
   /** Takes an order; a new one comes a few times a second. */
   void direct(Order order);
 
+  /**
+   * Says whether new transfers must wait, because no reader would read them back in time. A short
+   * wait is made up afterwards.
+   */
+  void waitForReaders(boolean waits);
+
   Status status();
 
   /** What the workers are to do. In every mode they settle what is open. */

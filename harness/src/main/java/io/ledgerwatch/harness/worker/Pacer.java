@@ -61,6 +61,8 @@ final class Pacer {
   private double rate;
   private boolean hasRun;
   private long runUntil;
+  private boolean held;
+  private long heldSince;
   private double credit;
   private long earnedAt;
   private long startedAt;
@@ -119,6 +121,17 @@ final class Pacer {
     return runUntil - now > 0;
   }
 
+  /** While it is held it starts no round, and goes on earning credit. */
+  void hold(boolean holds, long now) {
+    heldSince = held ? heldSince : now;
+    held = holds;
+  }
+
+  /** Whether it has been held for longer than is made up, so that the time is a pause. */
+  boolean isHeldForLong(long now) {
+    return held && now - heldSince > MAX_CREDIT_SECONDS * NANOS_PER_SECOND;
+  }
+
   long commits() {
     return commits;
   }
@@ -131,7 +144,7 @@ final class Pacer {
   /** How long until the next round may start; 0 if it may now. */
   long nanosUntilDue(long now) {
     earn(now);
-    if (!runs(now) || !hasRoom()) {
+    if (!runs(now) || held || !hasRoom()) {
       return NEVER;
     }
     long wait = notBefore - now;

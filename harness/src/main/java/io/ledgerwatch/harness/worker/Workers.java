@@ -90,6 +90,11 @@ public final class Workers implements Load {
   }
 
   @Override
+  public void waitForReaders(boolean waits) {
+    pacer.hold(waits, loop.nanoTime());
+  }
+
+  @Override
   public Status status() {
     return new Status(
         isAble(),
@@ -129,7 +134,7 @@ public final class Workers implements Load {
   private void tick() {
     health.awake();
     writeTenths();
-    if (pacer.runs(loop.nanoTime()) && isAble()) {
+    if (pacer.runs(loop.nanoTime()) && !pacer.isHeldForLong(loop.nanoTime()) && isAble()) {
       health.running();
     }
     if (stopped) {

@@ -17,6 +17,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.World;
 import java.time.Duration;
@@ -80,6 +81,9 @@ public final class MisreadStore {
 
   /** What a list of changes takes besides. */
   Duration listTime = Duration.ZERO;
+
+  /** And for each of its changes. */
+  Duration timeOfAChange = Duration.ZERO;
 
   /** For each copy, the nodes that have asked for its history. */
   final Map<String, Set<String>> historyReaders = new HashMap<>();
@@ -272,8 +276,16 @@ public final class MisreadStore {
       return Optional.of(
           (copy, range, after, through, pages) -> {
             historyReaders.computeIfAbsent(copy, first -> new TreeSet<>()).add(node.self());
-            return call(() -> changes(range, after, through), listTime).thenAccept(pages);
+            return call(() -> changes(range, after, through), listTime)
+                .thenCompose(this::carry)
+                .thenAccept(pages);
           });
+    }
+
+    private CompletableFuture<Changes> carry(Changes page) {
+      return timeOfAChange.isZero()
+          ? CompletableFuture.completedFuture(page)
+          : Futures.after(node, timeOfAChange.multipliedBy(page.size())).thenApply(carried -> page);
     }
 
     @Override

@@ -27,7 +27,6 @@ import io.ledgerwatch.harness.reads.MisreadStore.Misread;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -43,6 +42,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,6 +65,7 @@ class ReadersTest {
   private World world;
   private MisreadStore store;
   private long sequence;
+  private long loadWaitsUntil;
   private boolean sharded = true;
   private int accountShards = 2;
   private boolean underLoad = true;
@@ -119,6 +120,11 @@ class ReadersTest {
               @Override
               public void listed(List<FirstLists.Listing> stretches) {
                 listed.addAll(stretches);
+              }
+
+              @Override
+              public void behind() {
+                loadWaitsUntil = world.nowNanos() + 300 * World.MILLISECOND;
               }
 
               @Override
@@ -513,6 +519,9 @@ class ReadersTest {
     assertThat(facts.merge(owed).shortfall()).isPresent();
 
     run(4000);
+    assertThat(facts.merge(owed).shortfall()).isPresent();
+
+    run(4000);
     assertThat(facts.merge(owed).shortfall()).isEmpty();
   }
 
@@ -536,6 +545,60 @@ class ReadersTest {
   }
 
   @Test
+  void aHiddenCommitIsCaughtThoughAllReadersStandStillWhileItIsMade() {
+    start(1, CopyKind.MEMBER, false);
+    for (String name : NODES) {
+      world.node(name).pause();
+      world.after(3000 * World.MILLISECOND, world.node(name)::resume);
+    }
+    run(2500);
+
+    strike("hidden", 2, 1000);
+
+    assertThat(found).as("the hidden commit").isNotEmpty();
+  }
+
+  @Test
+  void aHiddenCommitIsCaughtThoughTheLoadWouldOutrunItsReaders() {
+    sharded = false;
+    start(1, CopyKind.MEMBER, false);
+    store.timeOfAChange = Duration.ofNanos(110_000);
+    BooleanSupplier mayCommit = () -> world.nowNanos() >= loadWaitsUntil;
+    world
+        .start("more load")
+        .every(Duration.ofMillis(20), () -> transfer(mayCommit.getAsBoolean() ? 70 : 0));
+    run(6000);
+
+    for (int strike = 0; strike < 3; strike++) {
+      found.clear();
+      world.runUntil(mayCommit, Duration.ofSeconds(5));
+      hideAReceipt(1500);
+      assertThat(found).as("the hidden commit").isNotEmpty();
+    }
+  }
+
+  private void hideAReceipt(long millis) {
+    long slot = Streams.slotKey(2, sequence, 4096);
+    long at = store.commit(Map.of(slot, Receipt.fence(sequence, null).text().getBytes(US_ASCII)));
+    store.misread = (copy, key, asked) -> key == slot && copy.equals("replica-1") ? at - 1 : asked;
+    run(millis);
+    store.misread = MisreadStore.NONE;
+    run(1500);
+  }
+
+  @Test
+  void theLoadDoesNotWaitForACopyThatGivesNoAnswers() {
+    start(1, CopyKind.MEMBER, false);
+    world.start("more load").every(Duration.ofMillis(20), () -> transfer(30));
+    run(2000);
+
+    store.slowness = Duration.ofSeconds(10);
+    run(4000);
+
+    assertThat(loadWaitsUntil).isZero();
+  }
+
+  @Test
   void aSlowLinkIsNotHeldAgainstTheReadersUnderAnyLoad() {
     start(1, CopyKind.MEMBER, false);
     store.slowness = Duration.ofMillis(600);
@@ -544,6 +607,7 @@ class ReadersTest {
     run(8000);
 
     assertThat(facts.missedSteps()).isZero();
+    assertThat(loadWaitsUntil).isZero();
     assertThat(facts.areas()).allMatch(area -> area.keptUpMillis() > 8000);
   }
 
@@ -675,9 +739,6 @@ class ReadersTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "readers may miss a tenth of the load and 5 s more",
-      failsWith = "the seconds that were passed over")
   void everySecondThatWasPassedOverIsStillOwed() {
     AreaReading behind =
         new AreaReading("primary", List.of(), 0, 0, 0, 0, 0, 0, 5, 60_000, 5, 50_000);

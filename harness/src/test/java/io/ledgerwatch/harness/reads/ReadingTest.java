@@ -126,12 +126,12 @@ class ReadingTest {
   }
 
   @Test
-  void aPassNeedsReadersThatKeptUpWithNineTenthsOfThePlannedLoad() {
-    assertThat(doubts(60_000, behind(0, 0, 49_000))).isEmpty();
-    assertThat(doubts(60_000, swept("b", 60_000), behind(0, 0, 48_999)))
+  void aPassNeedsReadersThatKeptUpWithAllOfThePlannedLoadThatTheyCanHaveToldOf() {
+    assertThat(doubts(60_000, behind(0, 0, 58_000))).isEmpty();
+    assertThat(doubts(60_000, swept("b", 60_000), behind(0, 0, 57_999)))
         .extracting(Reason::text)
         .containsExactly(
-            "Under load, a partition of a had a reader that kept up for 48,999 ms, and a pass needs 49,000.");
+            "Under load, a partition of a had a reader that kept up for 57,999 ms, and a pass needs 58,000.");
   }
 
   @Test

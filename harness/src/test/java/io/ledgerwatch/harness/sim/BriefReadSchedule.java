@@ -87,6 +87,11 @@ final class BriefReadSchedule extends RunSchedule {
           }
 
           @Override
+          public void waitForReaders(boolean waits) {
+            workers.waitForReaders(waits);
+          }
+
+          @Override
           public Status status() {
             return workers.status();
           }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -18,9 +17,6 @@ class LateEndSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "transfers after the load was due to end are counted, and their time is not",
-      failsWith = "transfers a second]\\s+Expecting actual:\\s+1\\d\\dL\\s+to be less than")
   void alsoIfTheLeaderIsLateToEndTheLoad() {
     Schedules.requireAllHold(1, Schedules.withNoMode(seed -> new ShortLoad(seed, 1500)));
   }

@@ -114,6 +114,21 @@ class WorkersTest {
   }
 
   @Test
+  void nothingCommitsWhileTheLoadWaitsForReadersAndAShortWaitIsMadeUp() {
+    start(BANK, 1000);
+    order(Mode.RUN, 2);
+    workers.waitForReaders(true);
+    long drawn = log.recorded();
+
+    order(Mode.RUN, 1);
+    assertThat(log.recorded()).isEqualTo(drawn);
+
+    workers.waitForReaders(false);
+    order(Mode.RUN, 2);
+    assertThat((double) log.count(Outcome.COMMITTED)).isBetween(4900.0, 5200.0);
+  }
+
+  @Test
   void besideABorrowerNoReceiptIsOverwrittenBeforeItIsVerified() {
     RunSpec spec = Specs.of(BANK, 4, 100, 1, 2, 1).on(true, true);
     start(spec, UnaryOperator.identity());
