@@ -102,7 +102,8 @@ public final class Audit {
         new ReadAudit(
             from.window(),
             keeper.facts().part(LastBalances.NONE),
-            copy -> layout.kind(copy).downstream());
+            copy -> layout.kind(copy).downstream(),
+            found -> FencedTransfers.find(scope, log, spec.bank(), found));
     doubts = new DoubtAudit(scope, auditors, windows, keeper);
     paths = new PathAudit(scope, store, keeper);
     PartAudit parts = new PartAudit(windows, this::advance);
@@ -270,11 +271,13 @@ public final class Audit {
       // A suspicion must be in the facts before the progress that a new leader starts from.
       judgeReads();
       verify();
+      slots.judgeAhead(progress, verifiable());
       handover.advance();
       doubts.advance(copy -> cleared(copy).ordinal());
     } else if (isQuiet()) {
       Window end = verifiable();
       balanced(end).ifPresent(join -> slots.clear(progress, end));
+      slots.judgeAhead(progress, end);
     }
   }
 

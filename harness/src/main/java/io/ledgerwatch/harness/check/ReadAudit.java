@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.check;
 
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.capture.Watched;
 import io.ledgerwatch.harness.facts.Part;
@@ -16,6 +17,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +26,8 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +37,16 @@ import org.jspecify.annotations.Nullable;
  * been read. A balance that history lacks becomes a suspicion, which {@link DoubtAudit} proves once
  * the stored rows are known to be right. So does one whose history is gone before any leader has
  * judged it, though that proves nothing.
+ *
+ * <p>If a copy has no tokens to show a crash by, the log is asked first: a balance is excused if
+ * transfers that got no reply, and did not last, would have made it.
  */
 final class ReadAudit {
   private static final int MAX_WAITING = 200_000;
   private static final int MAX_ROWS = 4;
+
+  /** Transfers that can add up to more sums than this explain next to any balance. */
+  private static final int MAX_SUMS = 1 << 12;
 
   /** Verified windows stay, for readers that are away, until their states take 32 MiB. */
   private static final long MAX_KEPT_STATES = 1 << 22;
@@ -106,6 +116,14 @@ final class ReadAudit {
   /** By their ordinals, heartbeats that each copy has shown before its life ended. */
   private final Map<Life, NavigableMap<Long, Heartbeat>> shownAlive = new HashMap<>();
 
+  /** For waiting changes of a copy with no tokens, the transfers that a crash may have undone. */
+  private final Map<BalanceChange.Serial, Collection<Receipt>> undone = new HashMap<>();
+
+  /** The changes for which that is still to be found out. */
+  private final Set<BalanceChange.Serial> forTheLog = new HashSet<>();
+
+  private final Consumer<Consumer<Collection<Receipt>>> fenced;
+  private boolean asksTheLog;
   private boolean didAVerifiedOne;
   private long keptStates;
 
@@ -118,8 +136,16 @@ final class ReadAudit {
   /** The histories that it is given begin after this window. */
   private long knownAfter;
 
-  /** {@code inOrder} says whether a copy shows commits only in the order of its history. */
-  ReadAudit(long start, LastBalances before, Predicate<String> inOrder) {
+  /**
+   * @param inOrder says whether a copy shows commits only in the order of its history
+   * @param fenced finds the {@link FencedTransfers}, and passes them on some time later
+   */
+  ReadAudit(
+      long start,
+      LastBalances before,
+      Predicate<String> inOrder,
+      Consumer<Consumer<Collection<Receipt>>> fenced) {
+    this.fenced = fenced;
     inherited = before;
     this.start = start;
     this.inOrder = inOrder;
@@ -173,6 +199,7 @@ final class ReadAudit {
   Judged judge(long verified) {
     List<Suspicion> suspicions = hasNews ? judgeWaiting() : List.of();
     hasNews = false;
+    askTheLog();
     Map<Long, Integer> counted = uncounted.headMap(verified, true);
     int changes = counted.values().stream().mapToInt(Integer::intValue).sum();
     counted.clear();
@@ -188,6 +215,21 @@ final class ReadAudit {
       forgetTheOldest();
     }
     return new Judged(changes, suspicions, handedOn);
+  }
+
+  private void askTheLog() {
+    if (asksTheLog || forTheLog.isEmpty()) {
+      return;
+    }
+    asksTheLog = true;
+    Set<BalanceChange.Serial> asked = Set.copyOf(forTheLog);
+    fenced.accept(
+        transfers -> {
+          asksTheLog = false;
+          forTheLog.removeAll(asked);
+          asked.forEach(serial -> undone.put(serial, transfers));
+          hasNews = true;
+        });
   }
 
   private Optional<LastBalances> balancesThrough(long verified) {
@@ -234,6 +276,7 @@ final class ReadAudit {
         unlisted.computeIfAbsent(alike, first -> new ArrayList<>()).add(change);
       }
     }
+    undone.keySet().retainAll(waiting.keySet());
     done = done.merge(JudgedChanges.of(dealtWith));
     return unlisted.entrySet().stream()
         .map(one -> suspicion(one.getKey(), one.getValue()))
@@ -253,13 +296,14 @@ final class ReadAudit {
             .subMap(earliestUnseen(change), false, end == null ? Long.MAX_VALUE : end, true)
             .values();
     boolean beforeThisLeader = earliestUnseen(change) < start;
-    if (LongStream.of(change.from(), change.to())
-        .map(balance -> Watched.state(change.account(), balance))
-        .allMatch(
-            state ->
-                windows.stream().anyMatch(window -> window.has(state))
-                    || (beforeThisLeader
-                        && inherited.has(state, change.since().ordinal(), change.through())))) {
+    LongPredicate isListed =
+        balance -> {
+          long state = Watched.state(change.account(), balance);
+          return windows.stream().anyMatch(window -> window.has(state))
+              || (beforeThisLeader
+                  && inherited.has(state, change.since().ordinal(), change.through()));
+        };
+    if (isListed.test(change.from()) && isListed.test(change.to())) {
       return Match.LISTED;
     }
     if (end == null) {
@@ -271,9 +315,34 @@ final class ReadAudit {
         shown == null
             ? change.before() == null && change.until().ordinal() > knownAfter
             : !shown.end().equals(change.until());
-    return dropped
-            || (change.old() && earliestUnseen(change) < knownAfter)
-            || windows.stream().anyMatch(window -> window.states() == null)
+    if (dropped
+        || (change.old() && earliestUnseen(change) < knownAfter)
+        || windows.stream().anyMatch(window -> window.states() == null)) {
+      return Match.NO_HISTORY;
+    }
+    return change.provisional() ? unlessUndone(change, isListed) : Match.UNLISTED;
+  }
+
+  private Match unlessUndone(BalanceChange change, LongPredicate isListed) {
+    Collection<Receipt> transfers = undone.get(change.serial());
+    if (transfers == null) {
+      forTheLog.add(change.serial());
+      return Match.NOT_YET;
+    }
+    Set<Long> sums = new HashSet<>(Set.of(0L));
+    for (Receipt transfer : transfers) {
+      long move = transfer.move(change.account());
+      sums.addAll(move == 0 ? List.of() : sums.stream().map(sum -> sum + move).toList());
+      if (sums.size() > MAX_SUMS) {
+        return Match.NO_HISTORY;
+      }
+    }
+    LongPredicate couldBeShown =
+        balance -> sums.stream().anyMatch(sum -> isListed.test(balance - sum));
+    // History lists no balance of an account that only undone transfers have moved.
+    boolean byThemAlone =
+        sums.stream().anyMatch(sum -> sums.contains(sum + change.to() - change.from()));
+    return byThemAlone || (couldBeShown.test(change.from()) && couldBeShown.test(change.to()))
         ? Match.NO_HISTORY
         : Match.UNLISTED;
   }

@@ -13,9 +13,11 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +36,13 @@ final class SlotAudit {
   /** A scan that would make a snapshot take longer than this could lower the rate. */
   private static final long ROOM_NANOS = Duration.ofSeconds(4).toNanos();
 
+  /** A window that has waited so long for some copy is judged on the others. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
+
   /** The totals at a window, and the ledger check there if it was saved. */
   private record Step(Window window, SlotTotals totals, Join.@Nullable State join) {}
 
+  private final Loop loop;
   private final Layout layout;
   private final Windows windows;
   private final FactKeeper keeper;
@@ -46,6 +52,10 @@ final class SlotAudit {
   private final LoggedSlots logged;
   private final SlotBridge bridge;
   private final List<String> copies;
+
+  /** By window, how many histories and scans it had when it passed ahead of the progress. */
+  private final NavigableMap<Long, Integer> passedAhead = new TreeMap<>();
+
   private long scanMarkedAt;
   private int scanSent;
   private long scanNanos;
@@ -61,6 +71,7 @@ final class SlotAudit {
       LoggedSlots logged,
       SlotBridge bridge,
       BooleanSupplier quiet) {
+    this.loop = loop;
     layout = auditors.layout();
     this.windows = windows;
     this.keeper = keeper;
@@ -85,7 +96,9 @@ final class SlotAudit {
   void marked(Window window, boolean closes, long snapshotNanos) {
     closing |= closes;
     long rest = Math.max(LEAST_REST_NANOS, REST_FACTOR * scanNanos);
-    boolean due = window.common && window.markedAt - scanMarkedAt >= rest;
+    // No snapshot is common while a copy is away.
+    boolean fits = window.common || (window.snapshot && !passedAhead.isEmpty());
+    boolean due = fits && window.markedAt - scanMarkedAt >= rest;
     if (closing
         || (window.common && wantsAScan(window.sent))
         || (due && snapshotNanos > 0 && snapshotNanos + scanNanos < ROOM_NANOS)) {
@@ -122,6 +135,38 @@ final class SlotAudit {
       last = next.get();
     }
     return Optional.of(last.totals).filter(totals -> !closing || totals.unprovenSince() == null);
+  }
+
+  /**
+   * Judges the copies that answer, in the windows that another holds up. That verifies nothing, but
+   * the other may never return.
+   */
+  void judgeAhead(Progress progress, Window verifiable) {
+    passedAhead.headMap(verifiable.ordinal(), true).clear();
+    Window end =
+        windows.reach(
+            window -> window.isSound() && window.ordinal() <= ledger.cleared(),
+            window ->
+                !window.snapshots.isEmpty()
+                    && !window.readOn().containsAll(layout.copies())
+                    && loop.nanoTime() - window.readAt > PATIENCE_NANOS);
+    for (Window window : windows.after(verifiable.ordinal())) {
+      int reads = window.histories.size() + window.slots.size();
+      if (window.ordinal() > end.ordinal()
+          || (passedAhead.getOrDefault(window.ordinal(), 0) != reads
+              && !passesAhead(progress.slots(), window))) {
+        return;
+      }
+      passedAhead.put(window.ordinal(), reads);
+    }
+  }
+
+  private boolean passesAhead(SlotTotals verified, Window window) {
+    return alike(window).allMatch(some -> pass(some, verified, window))
+        && (window.slots.isEmpty()
+            || scansPass(
+                window,
+                sums.carried(verified, SlotSums.of(histories(windows.verified(), window)))));
   }
 
   Optional<Window> firstWholeScan() {
@@ -164,12 +209,7 @@ final class SlotAudit {
       }
       due = added.get().isEmpty() ? due : last.totals.plus(added.get().getAsLong());
     }
-    Map<String, SlotTally> scans = SlotSums.of(window.slots);
-    if (!sums.scansPass(scans, due)) {
-      if (sums.receiptsAreWrong(scans, due)) {
-        keeper.suspect(Check.CONTINUITY, windows.position(window));
-      }
-      examiner.scanned(window, due);
+    if (!scansPass(window, due)) {
       return Optional.empty();
     }
     // Only a heartbeat that every copy has can be the start of all their histories. Scans that
@@ -178,10 +218,25 @@ final class SlotAudit {
     if (isScanned(window) && !mayWait) {
       scanNanos = window.scanNanos;
       return logged
-          .clear(window, sums.totals(scans, due, windows.position(window)), closing)
+          .clear(
+              window,
+              sums.totals(SlotSums.of(window.slots), due, windows.position(window)),
+              closing)
           .map(totals -> new Step(window, totals, join));
     }
     return Optional.of(bridges || isEnd ? new Step(window, due, join) : last);
+  }
+
+  private boolean scansPass(Window window, SlotTotals due) {
+    Map<String, SlotTally> scans = SlotSums.of(window.slots);
+    if (sums.scansPass(scans, due)) {
+      return true;
+    }
+    if (sums.receiptsAreWrong(scans, due)) {
+      keeper.suspect(Check.CONTINUITY, windows.position(window));
+    }
+    examiner.scanned(window, due);
+    return false;
   }
 
   private boolean pass(Map<String, TalliedRead> histories, SlotTotals verified, Window end) {

@@ -71,7 +71,7 @@ class LateBalanceChangeTest {
   }
 
   private ReadAudit newLeader() {
-    return new ReadAudit(verified, lastBalances, copy -> false);
+    return new ReadAudit(verified, lastBalances, copy -> false, found -> found.accept(List.of()));
   }
 
   private void verifyThrough(long last) {

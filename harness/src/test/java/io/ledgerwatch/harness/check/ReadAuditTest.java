@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.capture.Watched;
 import io.ledgerwatch.harness.reads.BalanceChange;
 import io.ledgerwatch.harness.reads.JudgedChanges;
@@ -11,14 +12,16 @@ import io.ledgerwatch.harness.reads.Question;
 import io.ledgerwatch.harness.reads.ReadDoubt;
 import io.ledgerwatch.harness.reads.Suspicion;
 import io.ledgerwatch.harness.reads.ToldChanges;
-import io.ledgerwatch.testing.KnownIssue;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Account 7 goes from 100 to 103 in window 5. Window 8 is verified before heartbeat 11. */
 class ReadAuditTest {
-  private final ReadAudit audit = new ReadAudit(1, LastBalances.NONE, "follower"::equals);
+  private final List<Receipt> fenced = new ArrayList<>();
+  private final ReadAudit audit =
+      new ReadAudit(1, LastBalances.NONE, "follower"::equals, found -> found.accept(fenced));
 
   private int judged;
   private long serials;
@@ -103,14 +106,28 @@ class ReadAuditTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "with no tokens, nothing shows that a crash took a balance back",
-      failsWith = "(?s)a balance that a crash undid.*Unanswerable")
   void aCopyWithNoTokensMayLoseACommitThatItShowedAndNeverAcknowledged() {
-    BalanceChange undone =
-        ToldChanges.of(1, "primary", 103, 104, heartbeat(6), heartbeat(6), CopyState.UNKNOWN);
+    fenced.add(new Receipt(0, 8, 7, 1, 0, 0, 0));
 
-    assertThat(judge(undone)).as("a balance that a crash undid").isEmpty();
+    assertThat(judgeWithNoTokens(103, 104)).as("a balance that a crash undid").isEmpty();
+    assertThat(judgeWithNoTokens(100, 104)).as("beside a transfer that lasted").isEmpty();
+    assertThat(audit.waitsBefore(20)).isFalse();
+  }
+
+  @Test
+  void itMayShowNoBalanceThatSuchTransfersWouldNotHaveMade() {
+    assertThat(judgeWithNoTokens(103, 104)).hasSize(1);
+
+    fenced.add(new Receipt(0, 8, 7, 1, 0, 0, 0));
+    assertThat(judgeWithNoTokens(103, 105)).hasSize(1);
+  }
+
+  private List<Suspicion> judgeWithNoTokens(long from, long to) {
+    BalanceChange change =
+        ToldChanges.of(
+            ++serials, "primary", from, to, heartbeat(6), heartbeat(6), CopyState.UNKNOWN);
+    assertThat(judge(change)).as("before the log has answered").isEmpty();
+    return judge(change);
   }
 
   private List<Suspicion> judge(BalanceChange change) {

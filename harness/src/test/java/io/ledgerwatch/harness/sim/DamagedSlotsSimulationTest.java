@@ -7,7 +7,6 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.SimCopy;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -31,17 +30,14 @@ class DamagedSlotsSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "slots are judged only where every copy has a snapshot",
-      failsWith = "(?s)no fail.*it waited for replica-1")
   void aDamagedReceiptIsFoundWhileAnotherCopyStaysDown() {
-    Schedules.requireStillHold(
+    Schedules.requireAllHold(
+        5,
         seed -> {
           Damage run = new Damage(seed);
           run.anotherIsDown = true;
           return run;
-        },
-        3);
+        });
   }
 
   private enum Harm {

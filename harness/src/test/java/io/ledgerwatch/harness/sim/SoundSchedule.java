@@ -45,7 +45,7 @@ class SoundSchedule extends RunSchedule {
   }
 
   /** The primary shows some commits of which nobody is told, and a failover takes them back. */
-  private void failOver(long lasts) {
+  void failOver(long lasts) {
     long last = cluster.version();
     cluster.fork(false);
     world.after(

@@ -1,0 +1,37 @@
+package io.ledgerwatch.harness.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.harness.sim.store.Mode;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A sound store whose adapter tells of no restart takes back commits that it never acknowledged.
+ */
+class NoTokensSimulationTest {
+  @Test
+  void itPassesThoughReadersHaveSeenThem() {
+    assertThat(Schedules.requireAllHold(3, QuietFailover::new)).containsKey("transfers taken back");
+    Schedules.requireStillHold(QuietFailover::new, 10);
+  }
+
+  private static final class QuietFailover extends SoundSchedule {
+    QuietFailover(long seed) {
+      super(seed, drawn -> Specs.of(new Bank(seed, 40, 40_000, 0.9, 50), 4, 40, 2, 1, 3));
+      troubled = false;
+      reading = true;
+      cluster.telling = state -> CopyState.UNKNOWN;
+      if (seed % 3 > 0) {
+        modes.remove(Mode.NO_HISTORY);
+        modes.add(Mode.NO_OLD_READS);
+      }
+    }
+
+    @Override
+    void plan() {
+      underLoad(1000, Specs.LOAD.toMillis() - 1000, () -> failOver(world.nanosBetween(2500, 5000)));
+    }
+  }
+}
