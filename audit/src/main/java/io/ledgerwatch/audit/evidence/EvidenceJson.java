@@ -31,6 +31,7 @@ public final class EvidenceJson {
           .add(Exhibit.Loss.class, "unanswered", Exhibit.NoReply.NONE)
           .add(Exhibit.Placement.class, "aborted", 0L)
           .add(Exhibit.Remains.class, "skipped", List.of())
+          .add(Exhibit.Remains.class, "weighing", null)
           .add(Exhibit.Row.class, "readBy", null)
           .add(Exhibit.Slot.class, "wentBack", false)
           .add(Exhibit.Step.class, "held", null)

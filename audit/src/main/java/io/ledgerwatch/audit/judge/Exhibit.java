@@ -931,6 +931,7 @@ public sealed interface Exhibit {
    * @param balances the first few accounts that do not follow from that copy's own slots
    * @param skipped if it has halted, the first committed transfers that it lacks though it has a
    *     later one, in order and with the members' positions
+   * @param weighing null if single balances could be judged
    */
   record Remains(
       String copy,
@@ -939,8 +940,16 @@ public sealed interface Exhibit {
       Mishaps mishaps,
       @Nullable Kept kept,
       List<Balance> balances,
-      List<Transfer> skipped)
+      List<Transfer> skipped,
+      @Nullable Weighing weighing)
       implements Exhibit {
+    /**
+     * The {@link io.ledgerwatch.audit.capture.Weights weight} of all of a copy's balances.
+     *
+     * @param expected what the verified snapshot and the transfers in the copy's slots make it
+     */
+    public record Weighing(long expected, long weight) {}
+
     public Remains(
         String copy,
         long after,
@@ -948,12 +957,13 @@ public sealed interface Exhibit {
         Mishaps mishaps,
         @Nullable Kept kept,
         List<Balance> balances) {
-      this(copy, after, through, mishaps, kept, balances, List.of());
+      this(copy, after, through, mishaps, kept, balances, List.of(), null);
     }
 
     @Override
     public Exhibit boundedBy(long position) {
-      return new Remains(copy, after, bound(through, position), mishaps, kept, balances, skipped);
+      return new Remains(
+          copy, after, bound(through, position), mishaps, kept, balances, skipped, weighing);
     }
 
     @Override

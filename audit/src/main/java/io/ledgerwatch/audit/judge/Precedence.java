@@ -18,6 +18,14 @@ final class Precedence {
   /** Rewrites a list of anomalies with their filings. Its order makes no difference. */
   static void apply(List<Map.Entry<Anomaly, Filing>> all) {
     blameLocalTransfers(all);
+    // A fingerprint cannot show that a copy has a fault beyond those that are known.
+    if (all.stream()
+        .anyMatch(
+            entry ->
+                !isWeighed(entry.getValue().exhibit())
+                    && entry.getKey().kind() != Kind.WRONG_READ)) {
+      all.removeIf(entry -> isWeighed(entry.getValue().exhibit()));
+    }
     List<Anomaly> losses =
         all.stream().map(Map.Entry::getKey).filter(one -> one.kind() == Kind.LOST_HISTORY).toList();
     all.removeIf(entry -> losses.stream().anyMatch(loss -> mayBeUndoneWithin(loss, entry)));
@@ -122,6 +130,11 @@ final class Precedence {
             ? found
             : firstOfItsAccounts(found, others)
                 .or(() -> firstOfItsAccounts(found, rowsOnly))
+                .or(
+                    () ->
+                        rowsOnly.stream()
+                            .filter(any -> isWeighed(remains))
+                            .max(Grouping.EARLIEST.thenComparing(Anomaly::toString)))
                 .orElse(found);
     all.add(Map.entry(restated(found, cause), entry.getValue()));
     all.replaceAll(
@@ -174,6 +187,10 @@ final class Precedence {
 
   private static boolean isSplit(Anomaly anomaly) {
     return anomaly.kind() == Kind.SPLIT_BRAIN;
+  }
+
+  private static boolean isWeighed(Exhibit exhibit) {
+    return exhibit instanceof Exhibit.Remains remains && remains.weighing() != null;
   }
 
   private static boolean isOffChain(Exhibit exhibit) {

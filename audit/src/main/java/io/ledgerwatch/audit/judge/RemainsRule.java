@@ -49,6 +49,14 @@ final class RemainsRule {
     if (kind == Kind.STRAY_WRITE && !remains.skipped().isEmpty()) {
       return List.of(skipped(remains, accounts, halted));
     }
+    Exhibit.Remains.Weighing all = remains.weighing();
+    if (all != null && all.weight() != all.expected()) {
+      String unnamed =
+          "The fingerprint of its balances is not that of the last verified snapshot and the transfers that its slots hold since. No account is named, as that snapshot's rows were out of reach.";
+      return List.of(
+          Anomaly.between(
+              kind, copy, remains.after(), remains.through(), accounts, unnamed + halted));
+    }
     String remark =
         "The last verified snapshot and the transfers that the slots hold since give another row.";
     return wrong.isEmpty()

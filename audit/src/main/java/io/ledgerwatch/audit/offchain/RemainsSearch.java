@@ -3,11 +3,13 @@ package io.ledgerwatch.audit.offchain;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.capture.Weights;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Text;
@@ -93,7 +95,17 @@ public record RemainsSearch(Bank bank, Unverified log, Present copy) {
         MAX_BALANCES);
   }
 
-  /** The same, for any moves since the snapshot. */
+  /** Holds the weight of all balances against the verified one. Null while that cannot be done. */
+  public Exhibit.Remains.@Nullable Weighing weigh(long verified, long weight) {
+    long key = Hash.key(bank.seed());
+    long expected =
+        log.keptBy(copy)
+            .mapToLong(one -> Weights.move(0, key, one.receipt()))
+            .reduce(verified, Weights::plus);
+    return log.canTell(copy) ? new Exhibit.Remains.Weighing(expected, weight) : null;
+  }
+
+  /** The same as {@link #wrongBalances(Optional)}, for any moves since the snapshot. */
   List<Exhibit.Balance> wrongBalances(Optional<Capture> verified, Stream<Receipt> moves, int most) {
     int accounts = Math.toIntExact(bank.accounts());
     long[] was = new long[accounts];

@@ -63,7 +63,8 @@ class RemainsRuleTest {
         new Mishaps("halted", null),
         null,
         List.of(balances),
-        List.of(transfer(COMMITTED, 50)));
+        List.of(transfer(COMMITTED, 50)),
+        null);
   }
 
   @Test

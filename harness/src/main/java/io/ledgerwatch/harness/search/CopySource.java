@@ -53,6 +53,7 @@ record CopySource(
     Executor slowWork) {
   private static final Duration QUICK = Duration.ofSeconds(2);
   private static final Duration SLOW = Duration.ofSeconds(10);
+  private static final Duration FOR_AN_ACCOUNT = Duration.ofNanos(2000);
 
   /** A copy as it is now, and the weight of its balances. */
   record Weighed(Present now, long weight) {}
@@ -159,7 +160,7 @@ record CopySource(
         .patience()
         .within(
             audit.scope(),
-            SLOW,
+            SLOW.plus(FOR_AN_ACCOUNT.multipliedBy(fitsInMemory() ? 0 : bank().accounts())),
             Present.scan(store, copy, accounts::add, fitsInMemory())
                 .thenApply(now -> new Weighed(now, accounts.result().weight())));
   }

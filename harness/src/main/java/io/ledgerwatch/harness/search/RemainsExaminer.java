@@ -3,12 +3,15 @@ package io.ledgerwatch.harness.search;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Mishaps;
+import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.capture.Weights;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Text;
@@ -60,6 +63,7 @@ final class RemainsExaminer {
 
   private boolean readRows;
   private boolean inDoubt;
+  private volatile boolean hadTheVerifiedRows;
 
   RemainsExaminer(CopySource source, String copy) {
     this.source = source;
@@ -71,12 +75,12 @@ final class RemainsExaminer {
 
   /** Whether all that the last look found is confirmed, and it read the rows if they are owed. */
   boolean isSettled(boolean rowsOwed) {
-    return !inDoubt && (readRows || !rowsOwed || !isMember() || !source.fitsInMemory());
+    return !inDoubt && (readRows || !rowsOwed || !isMember());
   }
 
   /**
-   * Asks the copy what is amiss, and reads it if there is cause. A follower is read only on its own
-   * word: it may be in the middle of being loaded again.
+   * Asks the copy what is amiss, and reads it if there is cause. A follower may be in the middle of
+   * being loaded again, so it is judged only on its own word, or if it {@link #keepsUp}.
    *
    * @param stalledAt its last window, if it has shown no other for a while
    */
@@ -84,6 +88,7 @@ final class RemainsExaminer {
     Progress progress = source.audit().progress();
     Window verified = windows.verified();
     reading = false;
+    hadTheVerifiedRows = false;
     return source
         .mishaps(copy, verified.own(copy))
         .thenApply(
@@ -93,12 +98,18 @@ final class RemainsExaminer {
         .thenCompose(
             mishaps ->
                 (mishaps.equals(Mishaps.NONE)
-                        ? isWanted(isMember() ? cause : Cause.NONE)
+                        ? isWanted(cause)
                         : CompletableFuture.completedFuture(true))
                     .thenCompose(
                         wanted ->
                             wanted
                                 ? read(mishaps, progress, verified, stalledAt)
+                                    .thenComposeAsync(
+                                        found ->
+                                            found.isEmpty() && needsWeighing(cause)
+                                                ? weigh(progress, verified)
+                                                : CompletableFuture.completedFuture(found),
+                                        source.audit().scope())
                                 : CompletableFuture.completedFuture(List.of())))
         .thenAcceptAsync(this::take, source.audit().scope());
   }
@@ -136,8 +147,11 @@ final class RemainsExaminer {
   }
 
   private CompletableFuture<Boolean> isWanted(Cause cause) {
-    if (cause != Cause.HOLDS_UP_THE_CLOSE) {
-      return CompletableFuture.completedFuture(cause != Cause.NONE);
+    if (cause == Cause.NONE || (cause == Cause.FAILED_CHECK && !isMember())) {
+      return CompletableFuture.completedFuture(false);
+    }
+    if (cause != Cause.HOLDS_UP_THE_CLOSE && isMember()) {
+      return CompletableFuture.completedFuture(true);
     }
     return source
         .present(copy, false)
@@ -145,14 +159,70 @@ final class RemainsExaminer {
             now -> {
               Optional<Heartbeat> before = shown;
               shown = now.map(Present::heartbeat);
-              return shown.isPresent() && shown.equals(before);
+              return shown.isPresent() && before.isPresent() && shown.equals(before) == isMember();
             });
+  }
+
+  /** Whether a follower that shows new heartbeats has every account and every transfer too. */
+  private boolean keepsUp(RemainsSearch search) {
+    return search.log().lackedBy(search.copy()) == 0
+        && search.copy().accounts().stream().mapToLong(Rows::size).sum()
+            >= source.bank().accounts();
+  }
+
+  /** It takes another scan, which a run that may still pass is spared while its load runs. */
+  private boolean needsWeighing(Cause cause) {
+    boolean over = !keeper.facts().clean() || keeper.facts().phase() == RunState.Phase.CLOSING;
+    return !hadTheVerifiedRows
+        && isMember()
+        && over
+        && (cause == Cause.NO_HISTORY || cause == Cause.FAILED_CHECK);
+  }
+
+  /** Judges all balances together, which takes neither the verified rows nor room for these. */
+  private CompletableFuture<List<Exhibit>> weigh(Progress progress, Window verified) {
+    long placed = placed(progress);
+    return source
+        .weighed(copy)
+        .thenCompose(
+            read ->
+                search(read.map(CopySource.Weighed::now), progress, verified)
+                    .thenApplyAsync(
+                        found ->
+                            found.map(
+                                one ->
+                                    one.weigh(
+                                        progress.join().weight(), read.orElseThrow().weight())),
+                        source.slowWork()))
+        .thenComposeAsync(
+            weighing -> {
+              reading |= weighing.isPresent();
+              return newest(placed)
+                  .thenApply(
+                      through ->
+                          new Exhibit.Remains(
+                              copy,
+                              progress.position(),
+                              through,
+                              Mishaps.NONE,
+                              null,
+                              List.of(),
+                              List.of(),
+                              weighing.orElse(null)));
+            },
+            source.audit().scope())
+        .thenApply(found -> keeper.judge().anomalies(found).isEmpty() ? List.of() : List.of(found));
+  }
+
+  /** A position that the members have reached. */
+  private long placed(Progress progress) {
+    return Math.max(progress.position() + 1, windows.latestPosition());
   }
 
   private CompletableFuture<List<Exhibit>> read(
       Mishaps mishaps, Progress progress, Window verified, @Nullable Window stalledAt) {
     boolean withAccounts = source.fitsInMemory();
-    long placed = Math.max(progress.position() + 1, windows.latestPosition());
+    long placed = placed(progress);
     CompletableFuture<HistoryTail> tail =
         stalledAt == null
             ? CompletableFuture.completedFuture(HistoryTail.NONE)
@@ -161,9 +231,12 @@ final class RemainsExaminer {
     CompletableFuture<Optional<RemainsSearch>> search =
         source
             .present(copy, withAccounts)
-            // One that is being filled again, or has gone back, may lack the verified rows.
-            .thenApply(now -> now.filter(rows -> !rows.heartbeat().lacks(progress.heartbeat())))
-            .thenCompose(now -> search(now, progress, verified));
+            .thenCompose(now -> search(now, progress, verified))
+            .thenApply(
+                found ->
+                    isMember() || !mishaps.equals(Mishaps.NONE)
+                        ? found
+                        : found.filter(this::keepsUp));
     CompletableFuture<List<Exhibit.Balance>> balances =
         search.thenCompose(
             found ->
@@ -171,7 +244,12 @@ final class RemainsExaminer {
                     ? (isAtomic()
                             ? source.rows(verified)
                             : CompletableFuture.completedFuture(Optional.<Capture>empty()))
-                        .thenApplyAsync(found.get()::wrongBalances, source.slowWork())
+                        .thenApplyAsync(
+                            rows -> {
+                              hadTheVerifiedRows = rows.isPresent();
+                              return found.get().wrongBalances(rows);
+                            },
+                            source.slowWork())
                         .thenApplyAsync(this::haveRead, source.audit().scope())
                     : CompletableFuture.completedFuture(List.of()));
     CompletableFuture<List<Transfer>> skipped =
@@ -192,7 +270,7 @@ final class RemainsExaminer {
               new ArrayList<>(end.wrongSteps(keeper.judge(), copy, position, wrong));
           all.add(
               new Exhibit.Remains(
-                  copy, progress.position(), through, mishaps, kept, wrong, skipped.join()));
+                  copy, progress.position(), through, mishaps, kept, wrong, skipped.join(), null));
           all.removeIf(exhibit -> keeper.judge().anomalies(exhibit).isEmpty());
           return all;
         },
@@ -224,7 +302,8 @@ final class RemainsExaminer {
 
   private CompletableFuture<Optional<RemainsSearch>> search(
       Optional<Present> now, Progress progress, Window verified) {
-    return now.isEmpty()
+    // One that is being filled again, or has gone back, may lack the verified rows.
+    return now.isEmpty() || now.get().heartbeat().lacks(progress.heartbeat())
         ? CompletableFuture.completedFuture(Optional.empty())
         : source
             .log(progress)
@@ -267,9 +346,18 @@ final class RemainsExaminer {
     if (one instanceof Exhibit.Remains now && other instanceof Exhibit.Remains before) {
       return now.mishaps().equals(before.mishaps())
           && Objects.equals(now.kept(), before.kept())
-          && errors(now).equals(errors(before));
+          && errors(now).equals(errors(before))
+          && agree(now.weighing(), before.weighing());
     }
     return one.equals(other);
+  }
+
+  private static boolean agree(
+      Exhibit.Remains.@Nullable Weighing one, Exhibit.Remains.@Nullable Weighing other) {
+    return one == null || other == null
+        ? Objects.equals(one, other)
+        : Weights.plus(one.weight(), other.expected())
+            == Weights.plus(other.weight(), one.expected());
   }
 
   private static Set<List<Long>> errors(Exhibit.Remains remains) {

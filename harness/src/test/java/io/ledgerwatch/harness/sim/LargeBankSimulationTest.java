@@ -56,10 +56,28 @@ class LargeBankSimulationTest {
   }
 
   @Test
+  void twoSuchRowsFailTheRunWithTrueBounds() {
+    Schedules.requireAllHold(
+        2,
+        seed ->
+            new Forgotten(seed, LAST - 1, LAST) {
+              @Override
+              void judge(RunState report) {
+                assertThat(report.findings())
+                    .singleElement()
+                    .satisfies(
+                        entry -> {
+                          assertThat(entry.copies()).contains("primary", "replica-1", "replica-2");
+                          assertThat(struckAt).isBetween(entry.goodThrough(), entry.badAt());
+                        });
+              }
+            });
+  }
+
+  @Test
   @KnownIssue(
       value = "a sound snapshot's tally gives back only one row",
-      failsWith =
-          "^2 schedules failed(.*?RIGHT_FINDING: accounts.*?INCONCLUSIVE[^\n]*code=unexplained){2}")
+      failsWith = "^2 schedules failed(.*?RIGHT_FINDING: accounts.*?FAIL.*?No account is named){2}")
   void andSoAreTwoSuchRows() {
     Schedules.requireAllHold(2, seed -> new Forgotten(seed, LAST - 1, LAST));
   }
@@ -239,8 +257,9 @@ class LargeBankSimulationTest {
   }
 
   /** Every reader restarts just as some balances change on every copy. */
-  private static final class Forgotten extends Calm {
+  private static class Forgotten extends Calm {
     private final List<Long> accounts;
+    long struckAt;
 
     Forgotten(long seed, Long... accounts) {
       super(seed);
@@ -253,6 +272,7 @@ class LargeBankSimulationTest {
           5000,
           6000,
           () -> {
+            struckAt = cluster.version();
             for (long account : accounts) {
               Cluster.COPIES.forEach(copy -> Outcast.move(cluster.copy(copy), account, 7));
             }

@@ -8,11 +8,12 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.harness.capture.AuditorRoom;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Commit;
 import io.ledgerwatch.harness.sim.store.Mode;
-import io.ledgerwatch.testing.KnownIssue;
+import io.ledgerwatch.harness.sim.store.Outcast;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store that cannot read the past goes on committing, and never serves its history again. */
 class NoMoreHistorySimulationTest {
@@ -102,10 +104,6 @@ class NoMoreHistorySimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a follower may be reloading, so it is not read as it is",
-      failsWith =
-          "the follower is wrong.*committed=[1-9].*INCONCLUSIVE.*history-lost.*follower \\(gone\\)")
   void aWrongBalanceOnAFollowerIsFound() {
     Schedules.requireStillHold(
         Schedules.withModes(
@@ -129,6 +127,44 @@ class NoMoreHistorySimulationTest {
             Mode.NO_OLD_READS,
             Mode.DOWNSTREAM),
         1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBankThatTheLeaderHasNoRoomForIsJudgedAsAWhole(boolean damaged) {
+    play(
+        seed ->
+            new Gone(seed) {
+              {
+                room =
+                    new AuditorRoom(
+                        room.keptBytes(),
+                        room.inHandBytes(),
+                        room.answerBytes(),
+                        1,
+                        room.outcomes(),
+                        room.slots());
+              }
+
+              @Override
+              void strike() {
+                world.after(
+                    Specs.LOAD.toNanos(),
+                    () -> Outcast.move(cluster.copy("replica-2"), 0, damaged ? 7 : 0));
+              }
+
+              @Override
+              void judge(RunState report) {
+                require(
+                    report.findings().stream()
+                        .map(Finding::copies)
+                        .toList()
+                        .equals(damaged ? List.of(List.of("replica-2")) : List.of()),
+                    Invariant.RIGHT_FINDING,
+                    "damaged: " + damaged,
+                    report);
+              }
+            });
   }
 
   @Test
