@@ -39,6 +39,9 @@ final class PastBalances {
 
   private static final String UNBOUNDED = "any";
 
+  /** In a larger bank, this and the {@link LatestBalances} follow the bounds. */
+  private static final String THEN_THE_LATEST = " ";
+
   /** Their table takes up to an eighth of the heap, while it grows for the last time. */
   private static final long MAX_WORDS = Runtime.getRuntime().maxMemory() / 600;
 
@@ -48,6 +51,7 @@ final class PastBalances {
   /** The cells of the accounts that may have had a balance which is not among those. */
   private final BitSet inexact = new BitSet();
 
+  private final LatestBalances latest = new LatestBalances();
   private final Bank bank;
   private final long[] lows;
   private final long[] highs;
@@ -77,6 +81,9 @@ final class PastBalances {
     highs[cell] = Math.max(highs[cell], distance);
     bits[cell] |= 1L << distance;
     keep(account, distance, 1L << distance);
+    if (bank.accounts() > handedOn) {
+      latest.had(account, balance);
+    }
   }
 
   /** Takes the bits of some of the 64 distances around one. */
@@ -114,7 +121,9 @@ final class PastBalances {
 
   boolean surelyHad(long account, long balance) {
     long distance = balance - bank.openingBalance(account);
-    return distance == 0 || (words.get(wordKey(account, distance)) >> distance & 1) == 1;
+    return distance == 0
+        || (words.get(wordKey(account, distance)) >> distance & 1) == 1
+        || latest.has(account, balance);
   }
 
   boolean mayHaveHad(long account, long balance) {
@@ -151,7 +160,8 @@ final class PastBalances {
     byte[] packed =
         readAll(new DeflaterInputStream(new ByteArrayInputStream(bytes.array()), quick));
     quick.end();
-    return Base64.getEncoder().encodeToString(packed);
+    return Base64.getEncoder().encodeToString(packed)
+        + (bank.accounts() > handedOn ? THEN_THE_LATEST + latest.packed() : "");
   }
 
   /** For each account, 1 if it is inexact, and then its words from its lowest to its highest. */
@@ -178,7 +188,9 @@ final class PastBalances {
     if (unbounded || bounds.isEmpty()) {
       return;
     }
-    InputStream packed = new ByteArrayInputStream(Base64.getDecoder().decode(bounds));
+    String[] parts = bounds.split(THEN_THE_LATEST, 2);
+    latest.addAll(parts.length > 1 ? parts[1] : "");
+    InputStream packed = new ByteArrayInputStream(Base64.getDecoder().decode(parts[0]));
     LongBuffer pairs = ByteBuffer.wrap(readAll(new InflaterInputStream(packed))).asLongBuffer();
     LongBuffer exact = pairs.duplicate().position(2 * handedOn);
     for (int cell = 0; cell < lows.length; cell++) {

@@ -15,6 +15,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class PastBalancesTest {
+  private static final Bank LARGE = new Bank(1, 40_000, 40_000_000, 0, 1000);
+
   @Test
   void noRealBalanceIsDeniedAfterAnyHandoversAndGaps() {
     for (long accounts : List.of(2L, 500L, 40_000L, 1_100_000L)) {
@@ -114,16 +116,31 @@ class PastBalancesTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a large bank's balances are not handed on",
-      failsWith = "a real balance that a pipeline may repeat")
   void theNextAuditorOfALargeBankKnowsItsRecentBalances() {
-    Bank large = new Bank(1, 40_000, 40_000_000, 0, 1000);
-    PastBalances first = new PastBalances(large);
-    first.had(0, 500);
-    PastBalances next = new PastBalances(large);
-    next.mayHaveBeen(first.bounds());
+    PastBalances next = handedOnAfter(LatestBalances.KEPT - 1);
+    PastBalances third = new PastBalances(LARGE);
+    third.mayHaveBeen(next.bounds());
 
-    assertThat(next.surelyHad(0, 500)).as("a real balance that a pipeline may repeat").isTrue();
+    assertThat(List.of(next, third))
+        .allMatch(past -> past.surelyHad(0, 500) && !past.surelyHad(0, 501));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "only the latest balances of a large bank are handed on",
+      failsWith = "a real balance that a pipeline may repeat")
+  void andItsOlderOnes() {
+    assertThat(handedOnAfter(LatestBalances.KEPT).surelyHad(0, 500))
+        .as("a real balance that a pipeline may repeat")
+        .isTrue();
+  }
+
+  /** Account 0 has had 500, and then so many others have changed. */
+  private static PastBalances handedOnAfter(int others) {
+    PastBalances first = new PastBalances(LARGE);
+    LongStream.rangeClosed(0, others).forEach(account -> first.had(account, 500));
+    PastBalances next = new PastBalances(LARGE);
+    next.mayHaveBeen(first.bounds());
+    return next;
   }
 }
