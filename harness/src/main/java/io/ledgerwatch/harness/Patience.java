@@ -28,12 +28,26 @@ public final class Patience {
 
   private final Map<String, Long> trips = new HashMap<>();
 
+  /** The quicker of the last two, as one may have waited out an absence. */
+  private final Map<String, Long> steadyTrips = new HashMap<>();
+
   /** By its limit, the last answer that was not waited for. */
   private final Map<Duration, Late> late = new HashMap<>();
 
   /** Takes how long a copy has just needed to answer the least of questions. */
   public void roundTrip(String copy, long nanos) {
-    trips.put(copy, Math.min(nanos, LONGEST_TRIP_NANOS));
+    Long before = trips.put(copy, Math.min(nanos, LONGEST_TRIP_NANOS));
+    steadyTrips.put(copy, before == null ? 0 : Math.min(before, nanos));
+  }
+
+  /**
+   * By how many whole tenths of a second a copy answers later than the nearest. Busy auditors delay
+   * every copy alike, so this is its link's doing.
+   */
+  public int tenthsAway(String copy) {
+    long nearest = steadyTrips.values().stream().mapToLong(nanos -> nanos).min().orElse(0);
+    return (int)
+        (Duration.ofNanos(steadyTrips.getOrDefault(copy, nearest) - nearest).toMillis() / 100);
   }
 
   /**

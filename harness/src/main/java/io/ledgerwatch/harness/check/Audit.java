@@ -50,6 +50,9 @@ public final class Audit {
   /** Beyond these, rows are not kept for a log group that is away, or no new ones would fit. */
   private static final int UNCLEARED_WINDOWS = 20;
 
+  /** Copies that keep up give a snapshot within this time of each other. */
+  private static final long GATHERING_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final ClosableLoop scope;
   private final Auditors auditors;
   private final Layout layout;
@@ -76,6 +79,7 @@ public final class Audit {
   private Progress progress;
   private long snapshotMarkedAt;
   private long lastCommon;
+  private long weighedThrough;
   private long delayNanos;
 
   public Audit(
@@ -271,6 +275,7 @@ public final class Audit {
       // A suspicion must be in the facts before the progress that a new leader starts from.
       judgeReads();
       verify();
+      weighAhead();
       slots.judgeAhead(progress, verifiable());
       handover.advance();
       doubts.advance(copy -> cleared(copy).ordinal());
@@ -394,6 +399,26 @@ public final class Audit {
     return end.ordinal() > progress.window()
         ? ledger.savedAt(end).filter(join -> checks.balances(end, join))
         : Optional.empty();
+  }
+
+  /**
+   * Only the log can show what went wrong in a gap of every copy. That check must not wait for a
+   * snapshot that they all have, as copies that keep dropping their past may never share one.
+   */
+  private void weighAhead() {
+    long checked = checkedThrough();
+    Window latest =
+        windows.reach(
+            window -> window.isSound() && window.ordinal() <= ledger.cleared(),
+            window ->
+                !window.snapshots.isEmpty()
+                    && ledger.isSavedAt(window)
+                    && (window.ordinal() <= checked
+                        || scope.nanoTime() - window.readAt > GATHERING_NANOS));
+    if (latest.ordinal() > weighedThrough && latest.snapshots.size() < copies.size() && isQuiet()) {
+      weighedThrough = latest.ordinal();
+      ledger.savedAt(latest).ifPresent(join -> checks.balances(latest, join));
+    }
   }
 
   private void verify() {

@@ -160,8 +160,9 @@ final class CopyAudit {
       unsnapped.element().common = true;
       unsnappedGap = false;
     }
+    // Behind a slow link, more windows must be on their way at once to keep up with new ones.
     unchecked.stream()
-        .limit(WINDOWS_IN_FLIGHT)
+        .limit((long) WINDOWS_IN_FLIGHT + reader.auditors().patience().tenthsAway(copy))
         .filter(stretch -> !stretch.started)
         .forEach(this::read);
     if (nextSnapshot != null && unsnapped.element().ordinal() <= historyThrough()) {

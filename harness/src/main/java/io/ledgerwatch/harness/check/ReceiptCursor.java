@@ -21,6 +21,9 @@ final class ReceiptCursor {
    */
   private static final long PREFERENCE_NANOS = Duration.ofMillis(400).toNanos();
 
+  /** How long the other copies are waited for, where those that were read have lost a window. */
+  private static final long LAST_HOPE_NANOS = Duration.ofSeconds(4).toNanos();
+
   /** Up to a window, from a copy; or with none, past windows of which no copy has the history. */
   record Step(Window end, @Nullable String copy) {}
 
@@ -86,11 +89,19 @@ final class ReceiptCursor {
         break;
       }
       // No copy's history starts there, and none is still to come.
-      if (window.ordinal() <= readThrough && window.histories.size() == layout.copies().size()) {
+      boolean noneToCome =
+          window.ordinal() <= readThrough && window.histories.size() == layout.copies().size();
+      if (noneToCome || isLost(window)) {
         return Optional.of(new Step(window, null));
       }
     }
     return Optional.empty();
+  }
+
+  /** Lost history bars a pass, and a copy that stays silent must not hold up a finding too. */
+  private boolean isLost(Window window) {
+    return window.histories.values().stream().anyMatch(history -> !history.covers())
+        && loop.nanoTime() - window.readAt > LAST_HOPE_NANOS;
   }
 
   /** Whether a copy that has not failed has the next window. */

@@ -8,6 +8,7 @@ package io.ledgerwatch.harness.check;
  * @param lagNanos the age of its oldest work, beyond the plan's delay; 0 if it has none
  * @param excusedAt when it last waited for something other than the audit
  * @param ofOneCopy if so, standing still may only mean that the copy does not answer
+ * @param linkNanos how much of its lag a slow link to that copy explains
  */
 public record Stage(
     String name,
@@ -15,4 +16,19 @@ public record Stage(
     long reachedAt,
     long lagNanos,
     long excusedAt,
-    boolean ofOneCopy) {}
+    boolean ofOneCopy,
+    long linkNanos) {
+  public Stage(
+      String name,
+      boolean snapshots,
+      long reachedAt,
+      long lagNanos,
+      long excusedAt,
+      boolean ofOneCopy) {
+    this(name, snapshots, reachedAt, lagNanos, excusedAt, ofOneCopy, 0);
+  }
+
+  Stage behindALink(long nanos) {
+    return new Stage(name, snapshots, reachedAt, lagNanos, excusedAt, ofOneCopy, nanos);
+  }
+}

@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.check;
 
 import io.ledgerwatch.harness.capture.Auditors;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -8,6 +9,11 @@ import java.util.Map;
 
 /** The stages of an audit at one moment. */
 record Stages(Windows windows, Auditors auditors, long delayNanos, long now) {
+  /**
+   * A look for heartbeats takes three, a window may just miss one look, and reading it takes two.
+   */
+  private static final int TRIPS_FOR_A_WINDOW = 8;
+
   List<Stage> of(Map<String, CopyAudit> copies, long joined, long furthest) {
     List<Stage> histories = new ArrayList<>();
     List<Stage> snapshots = new ArrayList<>();
@@ -34,7 +40,9 @@ record Stages(Windows windows, Auditors auditors, long delayNanos, long now) {
 
   private Stage ofCopy(String copy, boolean snapshots, long through) {
     String name = (snapshots ? "snapshots of " : "history of ") + copy;
-    return stage(name, snapshots, through, auditors.excusedAt(copy, snapshots), true);
+    Duration trip = Duration.ofMillis(100L * auditors.patience().tenthsAway(copy));
+    return stage(name, snapshots, through, auditors.excusedAt(copy, snapshots), true)
+        .behindALink(TRIPS_FOR_A_WINDOW * trip.toNanos());
   }
 
   /** A store that commits heartbeats has some copy that shows them, so that one has no excuse. */

@@ -253,7 +253,7 @@ final class StageWatch {
   }
 
   private double queueIn(double lag) {
-    double allowance = cold + DELAY_SHARE * seconds(delayNanos);
+    double allowance = cold + DELAY_SHARE * seconds(delayNanos) + seconds(stage.linkNanos());
     return lag - fixed - Math.max(Math.max(excused, learned), allowance);
   }
 

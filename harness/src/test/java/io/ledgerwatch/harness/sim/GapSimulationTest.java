@@ -33,6 +33,11 @@ class GapSimulationTest {
   }
 
   @Test
+  void aFaultInAGapOfEveryCopyIsFoundThoughTheyHaveNoSnapshotInCommon() {
+    Schedules.requireAllHold(3, CollectedGapSchedule::new);
+  }
+
+  @Test
   void nothingButANewTokenExcusesLostHistory() {
     assertThat(Schedules.requireAllHold(30, LostHistorySchedule::new))
         .containsKeys(

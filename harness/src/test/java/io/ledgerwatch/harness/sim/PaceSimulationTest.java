@@ -31,6 +31,11 @@ class PaceSimulationTest {
   }
 
   @Test
+  void norDoesASlowLinkToOneCopy() {
+    Schedules.requireAllHold(2, DistantCopySchedule::new);
+  }
+
+  @Test
   void readsThatSlowInMidRunLowerTheRateOnlyAsFarAsThatHelps() {
     assertThat(Schedules.requireAllHold(6, SlowingSchedule::new))
         .containsKeys(
