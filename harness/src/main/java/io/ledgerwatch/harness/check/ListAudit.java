@@ -9,17 +9,23 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Holds the history that the audit has found sound against what readers were first given of it. */
+/**
+ * Holds the history that the audit has found sound against what readers were first given of it.
+ * Where a copy was replaced before the audit read it, another copy's history between the same
+ * heartbeats stands in.
+ */
 final class ListAudit {
   /** A late list may begin many windows before it ends. */
   private static final int WINDOWS_KEPT = 4 * FirstLists.WINDOWS_OF_GRACE;
 
-  private record Audited(long after, Heartbeat end, ListedSums sums) {}
+  private record Audited(long after, Heartbeat start, Heartbeat end, ListedSums sums) {}
 
   /** For each copy, its windows that have no gap, by the position at which they end. */
   private final Map<String, Map<Long, Audited>> audited = new TreeMap<>();
@@ -28,27 +34,33 @@ final class ListAudit {
   List<Suspicions> changedPasts(Windows windows, Window end, FirstLists first) {
     long oldest = windows.verified().ordinal() - WINDOWS_KEPT;
     audited.values().forEach(its -> its.values().removeIf(one -> one.end.ordinal() < oldest));
-    Map<String, Long> starts = new HashMap<>(windows.verified().positions);
+    Map<String, Window> starts = new HashMap<>();
     for (Window window : windows.unverified()) {
       for (String copy : window.ordinal() <= end.ordinal() ? window.readOn() : Set.<String>of()) {
         long through = window.own(copy);
-        Long after = starts.put(copy, through);
+        Window start = Objects.requireNonNullElse(starts.put(copy, window), windows.verified());
+        long after = start.own(copy);
         TalliedRead read = window.history(copy);
-        if (after != null && after < through && !read.isGap()) {
+        if (after < through && !read.isGap()) {
           audited
               .computeIfAbsent(copy, none -> new HashMap<>())
               .put(
-                  through, new Audited(after, window.heartbeat, ListedSums.of(read.total(), true)));
+                  through,
+                  new Audited(
+                      after, start.heartbeat, window.heartbeat, ListedSums.of(read.total(), true)));
         }
       }
     }
-    return audited.entrySet().stream()
-        .flatMap(its -> firstChanged(its.getValue(), first.ofWhole(its.getKey())).stream())
+    return end.positions.keySet().stream()
+        .sorted()
+        .flatMap(
+            copy ->
+                firstChanged(audited.getOrDefault(copy, Map.of()), first.ofWhole(copy)).stream())
         .map(ListAudit::suspicion)
         .toList();
   }
 
-  private static Optional<FirstLists.Stretch> firstChanged(
+  private Optional<FirstLists.Stretch> firstChanged(
       Map<Long, Audited> windows, List<Listing> listed) {
     // The audit ends no window at a heartbeat that was not acknowledged, so one may span several.
     Set<Listing> begun = new LinkedHashSet<>();
@@ -57,7 +69,10 @@ final class ListAudit {
           begun.stream().filter(one -> one.isContinuedBy(next)).map(one -> one.and(next));
       for (Listing one : Stream.concat(Stream.of(next), longer).toList()) {
         FirstLists.Stretch stretch = one.stretch();
-        if (sums(windows, stretch).filter(one.sums()::contradict).isPresent()) {
+        if (ofItsOwn(windows, stretch)
+            .or(() -> ofAnyCopy(one))
+            .filter(one.sums()::contradict)
+            .isPresent()) {
           return Optional.of(stretch);
         }
         if (endsWithinAWindow(windows, stretch)) {
@@ -76,18 +91,37 @@ final class ListAudit {
   }
 
   /** What the audit found in a stretch, if its windows make up just that. */
-  private static Optional<ListedSums> sums(Map<Long, Audited> windows, FirstLists.Stretch stretch) {
-    Audited window = windows.get(stretch.through());
-    if (window == null || !window.end.equals(stretch.end())) {
-      return Optional.empty();
-    }
-    ListedSums sums = window.sums;
-    while (window.after != stretch.after()) {
+  private static Optional<ListedSums> ofItsOwn(
+      Map<Long, Audited> windows, FirstLists.Stretch stretch) {
+    return Optional.ofNullable(windows.get(stretch.through()))
+        .filter(last -> last.end.equals(stretch.end()))
+        .flatMap(last -> sums(windows, last, window -> window.after == stretch.after()));
+  }
+
+  /** A stretch with a break in it may hold the rows with which the copy was filled again. */
+  private Optional<ListedSums> ofAnyCopy(Listing listing) {
+    FirstLists.Stretch stretch = listing.stretch();
+    return audited.values().stream()
+        .filter(any -> listing.continues())
+        .flatMap(
+            windows ->
+                windows.values().stream()
+                    .filter(last -> last.end.equals(stretch.end()))
+                    .flatMap(
+                        last ->
+                            sums(windows, last, window -> window.start.equals(stretch.start()))
+                                .stream()))
+        .findFirst();
+  }
+
+  private static Optional<ListedSums> sums(
+      Map<Long, Audited> windows, Audited last, Predicate<Audited> isFirst) {
+    ListedSums sums = last.sums;
+    for (Audited window = last; !isFirst.test(window); sums = sums.plus(window.sums)) {
       window = windows.get(window.after);
       if (window == null) {
         return Optional.empty();
       }
-      sums = sums.plus(window.sums);
     }
     return Optional.of(sums);
   }
@@ -95,7 +129,7 @@ final class ListAudit {
   private static Suspicions suspicion(FirstLists.Stretch stretch) {
     return Suspicions.lasting(
         "the past of " + stretch.copy(),
-        "%s first listed other changes between its positions %d and %d than it did later, and no restart or failover explains that. The later ones are right."
+        "%s first listed other changes between its positions %d and %d than the audit later found to be right. No restart or failover explains that."
             .formatted(stretch.copy(), stretch.after(), stretch.through()));
   }
 }

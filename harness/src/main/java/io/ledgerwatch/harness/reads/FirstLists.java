@@ -41,8 +41,15 @@ public record FirstLists(long verified, List<Listing> stretches) implements Part
    * A copy's history above one position, through that of a heartbeat.
    *
    * @param parts how many areas the copy is read in
+   * @param start the heartbeat at {@code after}; {@link Heartbeat#NONE} if its reader has not seen
+   *     it
    */
-  public record Stretch(String copy, int parts, long after, long through, Heartbeat end) {}
+  public record Stretch(
+      String copy, int parts, long after, long through, Heartbeat start, Heartbeat end) {
+    private Stretch byPosition() {
+      return new Stretch(copy, parts, after, through, Heartbeat.NONE, end);
+    }
+  }
 
   /**
    * What one area had in a stretch.
@@ -54,7 +61,12 @@ public record FirstLists(long verified, List<Listing> stretches) implements Part
     public Listing and(Listing next) {
       Stretch both =
           new Stretch(
-              stretch.copy, stretch.parts, stretch.after, next.stretch.through, next.stretch.end);
+              stretch.copy,
+              stretch.parts,
+              stretch.after,
+              next.stretch.through,
+              stretch.start,
+              next.stretch.end);
       return new Listing(both, part, sums.plus(next.sums), continues);
     }
 
@@ -73,7 +85,7 @@ public record FirstLists(long verified, List<Listing> stretches) implements Part
     for (Listing one : stretches) {
       if (one.stretch.copy.equals(copy)) {
         byPart
-            .computeIfAbsent(one.stretch, first -> new TreeMap<>())
+            .computeIfAbsent(one.stretch.byPosition(), first -> new TreeMap<>())
             .computeIfAbsent(one.part, first -> new ArrayList<>())
             .add(one);
       }

@@ -55,13 +55,21 @@ record HistoryQuestion(Row read, long listedAfter, long unchangedThrough) implem
 
   /** After a failover, history no longer lists the change against which the read was held. */
   private CompletableFuture<Answer> unlessTakenBack(CopyCalls copy, Answer answer) {
-    if (!byHistory() || answer.clears() || answer instanceof Contradicted) {
+    // A follower may be emptied with no trace in its history, and loaded again.
+    boolean isDamage = answer == Plain.STORED && read.got() != null;
+    if (!byHistory() || (answer.clears() && !isDamage) || answer instanceof Contradicted) {
       return CompletableFuture.completedFuture(answer);
     }
     return copy.changes(
             KeyRange.single(read.key()), listedAfter, read.position(), Integer.MAX_VALUE)
         .handle(
-            (pages, failure) -> failure != null || endsAsListed(pages) ? answer : Plain.EXCUSED);
+            (pages, failure) -> {
+              if (failure != null) {
+                return answer;
+              }
+              // The audit names damage, unless the copy is replaced first. Then this bars a pass.
+              return !endsAsListed(pages) ? Plain.EXCUSED : isDamage ? Plain.NONE_YET : answer;
+            });
   }
 
   private boolean endsAsListed(List<Changes> pages) {

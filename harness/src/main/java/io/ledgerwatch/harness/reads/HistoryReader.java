@@ -225,11 +225,11 @@ final class HistoryReader implements Reader {
       return;
     }
     boolean unbroken = !failed && loop.nanoTime() - startedAt < Lives.UNBROKEN_NANOS;
+    if (count == 1 && area.wholeCopy()) {
+      lists.check(listed, after, position, tallies.earlierState(), unbroken);
+    }
     tallies.take(
         listed.stream().flatMap(List::stream).toList(), after, position, count == 1, unbroken);
-    if (count == 1 && area.wholeCopy()) {
-      lists.check(listed, after, position);
-    }
   }
 
   private static int size(List<List<Changes>> listed) {

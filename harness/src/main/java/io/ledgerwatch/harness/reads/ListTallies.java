@@ -90,6 +90,7 @@ final class ListTallies {
   private @Nullable Listing untold;
   private long startedAt;
   private long lookedAt;
+  private long lastEnd;
   private long skips;
   private boolean hasHeartbeat;
   private boolean busy;
@@ -113,10 +114,16 @@ final class ListTallies {
     lookedAt = startedAt;
   }
 
+  /** The copy's state at some time before the step under way. */
+  CopyState earlierState() {
+    return stateBeforeStep;
+  }
+
   /** Some changes were not listed. */
   void skip() {
     start = Mark.unknownAt(0);
     held.clear();
+    lastEnd = 0;
     skips++;
   }
 
@@ -128,9 +135,6 @@ final class ListTallies {
 
   /** Takes a step, as {@link Listed} describes it. It always has all rows that are no accounts. */
   void take(List<Changes> pages, long after, long through, boolean allAccounts, boolean unbroken) {
-    if (!kind.atomic()) {
-      return;
-    }
     if (held.stream().mapToLong(step -> CopyCalls.count(step.pages)).sum() > MOST_HELD_CHANGES) {
       skip();
     }
@@ -176,13 +180,18 @@ final class ListTallies {
   }
 
   private void endAt(Mark end) {
-    if (end.position <= start.position) {
+    if (end.position <= Math.max(start.position, lastEnd)) {
       return;
     }
-    if (start.position > 0 && !state.mayGoBack()) {
+    // The audit moves the transfers that a follower applied together with a heartbeat.
+    List<Changes> together =
+        kind.downstream() ? between(pages(held), end.position - 1, end.position) : List.of();
+    boolean moved = CopyCalls.count(together) > Math.min(1, marks(together).size());
+    if (start.position > 0 && kind.atomic() && !moved && !state.mayGoBack()) {
       tally(start, end, held.stream().filter(step -> step.after < end.position).toList());
     }
-    start = end;
+    start = moved ? Mark.unknownAt(0) : end;
+    lastEnd = end.position;
     startedAt = loop.nanoTime();
     // The step with the heartbeat stays, as its tokens tie the next stretch to this one.
     held.removeIf(step -> step.through < end.position);
@@ -191,14 +200,14 @@ final class ListTallies {
   private void tally(Mark from, Mark end, List<Listed> steps) {
     FirstLists.Stretch stretch =
         new FirstLists.Stretch(
-            copy.copy(), area.parts(), from.position, end.position, end.heartbeat);
+            copy.copy(), area.parts(), from.position, end.position, from.heartbeat, end.heartbeat);
     List<Changes> first = between(pages(steps), from.position, end.position);
     boolean allAccounts = steps.stream().allMatch(Listed::allAccounts);
     ListedSums sums = sums(first, allAccounts);
     CopyState before = steps.get(0).before;
     boolean hasTokens = Lives.goesForward(before) && Lives.goesForward(state);
     if (hasTokens && tokens(before).equals(tokens(state))) {
-      tell(new Listing(stretch, area.part(), sums, true), first);
+      tell(new Listing(stretch, area.part(), sums, true));
       return;
     }
     boolean unbroken = !hasTokens && steps.stream().allMatch(Listed::unbroken);
@@ -213,7 +222,7 @@ final class ListTallies {
           boolean stands =
               unbroken && (again.equals(sums) || (allAccounts && hasAll(second, first)));
           boolean continues = stands && end.replaced.equals(from.heartbeat);
-          tell(new Listing(stretch, area.part(), stands ? sums : again, continues), second);
+          tell(new Listing(stretch, area.part(), stands ? sums : again, continues));
         });
   }
 
@@ -222,13 +231,7 @@ final class ListTallies {
     return area.partitions().stream().flatMap(range -> range.intersect(wanted).stream()).toList();
   }
 
-  private void tell(Listing listing, List<Changes> pages) {
-    long end = listing.stretch().through();
-    // The audit moves the transfers that a follower applied together with a heartbeat.
-    List<Changes> together = kind.downstream() ? between(pages, end - 1, end) : List.of();
-    if (CopyCalls.count(together) > marks(together).size()) {
-      return;
-    }
+  private void tell(Listing listing) {
     Listing all = untold != null && untold.isContinuedBy(listing) ? untold.and(listing) : listing;
     boolean waits = oneOfAFleet && all.stretch().end().ordinal() % WINDOWS_TOLD_IN_A_FLEET != 0;
     untold = waits ? all : null;

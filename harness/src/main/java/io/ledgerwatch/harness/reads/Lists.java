@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.reads;
 
 import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.WrongReads.Row;
@@ -23,7 +24,7 @@ final class Lists {
   private final Suspects suspects;
 
   /** Of a copy that is not atomic, where such a list is usual and so raises no suspicion. */
-  private @Nullable ListQuestion usual;
+  private @Nullable Question usual;
 
   private boolean asking;
 
@@ -33,8 +34,16 @@ final class Lists {
     this.suspects = suspects;
   }
 
-  /** Takes all the pages of every partition of a copy, between two positions. */
-  void check(List<List<Changes>> listed, long after, long through) {
+  /**
+   * Takes all the pages of every partition of a copy, between two positions. A failover between the
+   * partitions' answers can part a transfer too.
+   *
+   * @param before the copy's state at some time before
+   * @param unbroken whether the answers came with no error or silence, which must do if that has no
+   *     tokens
+   */
+  void check(
+      List<List<Changes>> listed, long after, long through, CopyState before, boolean unbroken) {
     List<Changes> pages = listed.stream().flatMap(List::stream).toList();
     boolean whole = hasAsManyLegsAsOwed(pages);
     if (!whole && copy.store().kind(copy.copy()).atomic()) {
@@ -42,13 +51,27 @@ final class Lists {
           .ifPresent(
               commit ->
                   suspects.suspect(
-                      new ListQuestion(after, through, commit, excerpt(listed, commit))));
+                      unlessFailedOver(
+                          new ListQuestion(after, through, commit, excerpt(listed, commit)),
+                          before,
+                          unbroken)));
     } else if (!whole && usual == null) {
-      usual = new ListQuestion(after, through, ListQuestion.ANY, ListQuestion.rows(listed));
+      usual =
+          unlessFailedOver(
+              new ListQuestion(after, through, ListQuestion.ANY, ListQuestion.rows(listed)),
+              before,
+              unbroken);
     }
     if (usual != null && !asking) {
       ask(usual);
     }
+  }
+
+  private static Question unlessFailedOver(Question question, CopyState before, boolean unbroken) {
+    if (!before.life().isEmpty() || !before.tail().isEmpty()) {
+      return new Question.UnlessRestarted(before, question);
+    }
+    return unbroken ? question : new Question.Unprovable(question);
   }
 
   /** A suspicion is saved and shared, so it cannot hold the whole list. */
@@ -63,7 +86,7 @@ final class Lists {
     return kept;
   }
 
-  private void ask(ListQuestion question) {
+  private void ask(Question question) {
     asking = true;
     loop.when(
         question.ask(copy),

@@ -109,7 +109,8 @@ class ListTalliesTest {
     audit.add(listed(true));
     assertThat(told)
         .extracting(FirstLists.Listing::stretch)
-        .containsExactly(new FirstLists.Stretch("primary", 1, 10, 13, END));
+        .containsExactly(
+            new FirstLists.Stretch("primary", 1, 10, 13, new Heartbeat(1, 10, 1), END));
     return told.get(0).sums().contradict(ListedSums.of(audit.result(), true));
   }
 

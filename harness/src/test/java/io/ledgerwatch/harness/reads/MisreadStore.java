@@ -85,6 +85,9 @@ public final class MisreadStore {
   /** And for each of its changes. */
   Duration timeOfAChange = Duration.ZERO;
 
+  /** Is waited for before the receipts are listed. */
+  CompletableFuture<Void> receiptsListed = CompletableFuture.completedFuture(null);
+
   /** For each copy, the nodes that have asked for its history. */
   final Map<String, Set<String>> historyReaders = new HashMap<>();
 
@@ -276,7 +279,10 @@ public final class MisreadStore {
       return Optional.of(
           (copy, range, after, through, pages) -> {
             historyReaders.computeIfAbsent(copy, first -> new TreeSet<>()).add(node.self());
-            return call(() -> changes(range, after, through), listTime)
+            return (range.equals(KeyRange.table(Keys.RECEIPTS))
+                    ? receiptsListed
+                    : CompletableFuture.completedFuture(null))
+                .thenCompose(due -> call(() -> changes(range, after, through), listTime))
                 .thenCompose(this::carry)
                 .thenAccept(pages);
           });

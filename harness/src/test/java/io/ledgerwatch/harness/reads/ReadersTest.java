@@ -343,6 +343,43 @@ class ReadersTest {
         .isEqualTo(dropped ? List.of(new TransferId(1, last)) : List.of());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void listsOnBothSidesOfAFailoverAreNoWrongRead(boolean hasTokens) {
+    startIdle(hasTokens ? new CopyState("first", "1", "", 0) : CopyState.UNKNOWN, CopyKind.MEMBER);
+    world.node("leader").kill();
+    run(100);
+    store.receiptsListed = new CompletableFuture<>();
+    long unacknowledged =
+        store.commit(
+            Map.of(Streams.slotKey(2, 0, 4096), Receipt.fence(0, null).text().getBytes(US_ASCII)));
+    run(hasTokens ? 100 : 500);
+
+    store.takeBack(unacknowledged - 1);
+    store.state = hasTokens ? new CopyState("second", "2", "", 0) : store.state;
+    transfer(1);
+    store.receiptsListed.complete(null);
+    run(1000);
+
+    assertThat(found).isEmpty();
+  }
+
+  @Test
+  void damageThatIsOverwrittenStaysASuspicionInCaseTheAuditHasAGapThere() {
+    start(1, CopyKind.MEMBER, false);
+    long slot = Streams.slotKey(2, 0, 4096);
+    byte[] fence = Receipt.fence(0, null).text().getBytes(US_ASCII);
+    store.commit(Map.of(slot, fence));
+    store.damage(slot, "junk".getBytes(US_ASCII));
+    run(500);
+
+    store.commit(Map.of(slot, fence));
+    run(2000);
+
+    assertThat(found).isEmpty();
+    assertThat(books.values()).flatMap(Suspicions::open).isNotEmpty();
+  }
+
   @Test
   void aChangeThatOneListLeavesOutIsCaught() {
     start(1, CopyKind.MEMBER, false);

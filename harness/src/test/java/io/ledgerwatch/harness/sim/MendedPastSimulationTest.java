@@ -10,6 +10,7 @@ import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.sim.store.Mode;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -26,6 +27,8 @@ class MendedPastSimulationTest {
   enum Setup {
     ONE_READER(3),
     NO_TOKENS(3),
+    /** The copy is filled anew before the audit gets there, which then has a gap. */
+    REPLACED(3),
     TWO_READERS(9),
     A_FLEET(18);
 
@@ -43,7 +46,7 @@ class MendedPastSimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"NO_TOKENS", "TWO_READERS", "A_FLEET"})
+  @EnumSource(names = {"NO_TOKENS", "REPLACED", "TWO_READERS", "A_FLEET"})
   void norCanItHoweverTheCopyIsRead(Setup setup) {
     Schedules.requireAllHold(2, seed -> new MendedPast(seed, seed % 2 == 0, setup));
   }
@@ -59,7 +62,10 @@ class MendedPastSimulationTest {
       super(
           seed,
           false,
-          drawn -> Specs.of(new Bank(seed, 3000, 3_000_000, 0, 5), 2, 14, 2, 1, setup.auditors));
+          drawn ->
+              Specs.delayed(
+                  Specs.of(new Bank(seed, 3000, 3_000_000, 0, 5), 2, 14, 2, 1, setup.auditors),
+                  Duration.ofSeconds(setup == Setup.REPLACED ? 15 : 0)));
       this.setup = setup;
       if (setup == Setup.NO_TOKENS) {
         cluster.telling = state -> CopyState.UNKNOWN;
@@ -72,7 +78,17 @@ class MendedPastSimulationTest {
 
     @Override
     void plan() {
-      underLoad(2000, Specs.LOAD.toMillis() - 2000, () -> armed = true);
+      underLoad(
+          2000,
+          Specs.LOAD.toMillis() - 2000,
+          () -> {
+            armed = true;
+            if (setup == Setup.REPLACED) {
+              world.after(
+                  1500 * World.MILLISECOND,
+                  () -> cluster.copy("replica-1").reseed(500 * World.MILLISECOND));
+            }
+          });
     }
 
     @Override
@@ -90,7 +106,7 @@ class MendedPastSimulationTest {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public List<KeyRange> partitions() {
-          return setup.auditors == 3
+          return setup.auditors == Setup.ONE_READER.auditors
               ? super.partitions()
               : LongStream.range(0, 6)
                   .mapToObj(n -> new KeyRange(500 * n, n < 5 ? 500 * (n + 1) : KeyRange.ALL.to()))
