@@ -9,5 +9,9 @@ The first try looked only at gaps since the copy's last snapshot, but that snaps
 
 **Test.** `GapSimulationTest.aFollowerIsNotClearedByEquallingTheMembersWrongSnapshots`.
 
-**Open.** On loaded cores the tester's case often ends as `history-lost` with no finding: in four runs of four with this fix, and one of two before it.
+**Left open at first.** On loaded cores the tester's case often ends as `history-lost` with no finding: in four runs of four with this fix, and one of two before it.
 No check had failed when they closed, and the cause is not known. So only the simulation has shown the fix.
+
+**Since fixed.** Balances were held against the log only at a snapshot that every copy had, and copies that keep dropping their past may never share one. Any copy's now serves.
+The ledger check also waited at the gap for a copy that stayed silent; after lost history it waits 4 s. That the close ended too soon was a wrong guess.
+The test is `GapSimulationTest.aFaultInAGapOfEveryCopyIsFoundThoughTheyHaveNoSnapshotInCommon`.

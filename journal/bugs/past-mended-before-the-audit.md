@@ -9,3 +9,17 @@ Found by a model tester of the core. A replica lacked a transfer for 3 s, in row
 **Test.** `MendedPastSimulationTest`.
 
 **Cost.** Readers hash each change, and ask for the tokens at each heartbeat.
+
+## Shared copies, and copies with no tokens
+
+A model that reviewed the fix found that both still passed. Only the reader of a whole copy saw heartbeats, and only tokens vouched for a list.
+
+Each area now tallies its own part, and asks for the heartbeats' positions beside its steps, so that it waits for no other shard. `ListAudit` adds the parts up.
+A stretch that no token vouches for is listed again as soon as its heartbeat shows. The first list stands if the copy answered with no break and took nothing of it back; otherwise the second does.
+Always listing twice would have been simpler, but doubles the cost, and misses a mend between the two lists.
+
+Tokens come from every shard, so a fleet's readers list twice instead, and tell of eight windows at once. A stretch is compared only if every area has listed it.
+
+**Test.** `MendedPastSimulationTest.norCanItHoweverTheCopyIsRead`, `ListTalliesTest`.
+
+**Cost.** With no `life` token, and in a fleet, readers list history twice.

@@ -9,3 +9,17 @@ It was a known issue, from a model that had worked on the readers. A run passed 
 **Test.** `ReadersTest`, `ReadingTest`, `ReadPaceTest`, `FleetReadPaceTest`.
 
 **Cost.** On starved cores the load can be lower, and last up to `max_pause` longer.
+
+## The load waits
+
+A model that reviewed the fix called the tenth and the 5 s a false pass: the harness chose to commit what nobody would read. A reader that was 2 s late also skipped to the newest position, and so seemed to keep up.
+
+- A late reader goes on from where any reader got to, and lists nothing while it has no room to read it back.
+- A reader that the load has left half a second behind says so in the facts (`CallsToWait`), and workers start no round meanwhile. Nor does one that no node answers. They keep earning credit, so a short wait costs no load. Cutting the rate alone takes seconds, and stops at what `min_load` needs.
+- All of `duration` is owed, less 2 s for the readers' word. Owing those too would lengthen every run.
+
+**What no observer could know.** The old test stopped every node for 1.1 s, and hid a commit for the first second of that. No process of the harness ran while the fault lasted, and afterwards rows and history are those of a sound store. So its assertion is back only for a fault that outlasts the stop.
+
+**Still open.** A fleet's readers of last resort hear of an area only every 3 s, and cannot tell dead readers from a dead copy, so the load does not wait for them. And a list is cut at 262,144 changes or 3 s of load. Going on from the cut was rejected on paper: the store sends the whole rest each time, and the reader is blind to new commits meanwhile.
+
+**Test.** `ReadersTest.aHiddenCommitIsCaughtThough…`, `WorkerLinkTest`, `WorkersTest`.

@@ -6,4 +6,4 @@ The guess was that a cold process takes the reading over from a warm one. A rule
 150 to 600 ms away, or that stalled for as long again and again, missed nothing without the rule, so it was taken out.
 
 What does miss is a second in which every reader of the copy stands still, as on starved cores. The report's longest time unread shows it.
-Readers that are only behind now [lower the load](../fast-start.md#readers). The load pauses after 5 s with no reader. Test: `ReadersTest.aHiddenCommitIsCaughtThoughAllReadersStandStill`, an expected failure.
+Readers that are only behind now [lower the load](../fast-start.md#readers). The load pauses after 5 s with no reader. It now [waits for them](readers-passed-commits-over.md#the-load-waits) too.

@@ -1,6 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Kind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -66,6 +67,7 @@ public final class Filings {
               // What has no place on the members yet sorts early, and may belong anywhere later.
               List<Object> kind = List.of(first.kind(), first.copies(), first.isPlaced());
               if (isExtended(entry.getValue().exhibit())
+                  || outvotesTheReply(entry.getValue().exhibit(), first)
                   || entry.getValue().exhibit() instanceof Exhibit.Retraction
                   || counts.merge(kind, 1, Integer::sum) <= MAX_OF_A_KIND
                   || isALowestRow(entry.getValue().exhibit(), bySubject.values())) {
@@ -100,6 +102,18 @@ public final class Filings {
                     shown.heartbeatAt() > 0
                         && shown.receipts().stream()
                             .anyMatch(write -> write.slot().own() > shown.heartbeatAt()));
+  }
+
+  /**
+   * Whether it blames the member whose number the worker was told. If it went, an exhibit of only
+   * two members could come back, in which that reply breaks the tie against the sound one.
+   */
+  private static boolean outvotesTheReply(Exhibit exhibit, Anomaly first) {
+    return first.kind() == Kind.RENUMBERED
+        && exhibit instanceof Exhibit.Placement placement
+        && placement.logged() != null
+        && placement.logged().version() > 0
+        && placement.logged().version() != first.badAt();
   }
 
   /** Reads put a transfer at the end of its window, until its slot has been asked for alone. */

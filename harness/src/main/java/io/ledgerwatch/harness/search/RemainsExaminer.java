@@ -354,7 +354,7 @@ final class RemainsExaminer {
 
   private static boolean agree(
       Exhibit.Remains.@Nullable Weighing one, Exhibit.Remains.@Nullable Weighing other) {
-    return one == null || other == null
+    return (one == null || other == null)
         ? Objects.equals(one, other)
         : Weights.plus(one.weight(), other.expected())
             == Weights.plus(other.weight(), one.expected());

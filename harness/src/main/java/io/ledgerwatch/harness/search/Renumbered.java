@@ -38,15 +38,7 @@ record Renumbered(Layout layout, Windows windows, FactKeeper keeper) {
             .map(end::own)
             .distinct()
             .count();
-    // While a member is away, one that has slipped ties with the last sound one.
-    long sound =
-        end.readOn().stream()
-            .filter(copy -> layout.isNumbered(copy) && !slipped.contains(copy))
-            .filter(copy -> !keeper.judge().setting().repeatsAMember(copy))
-            .count();
-    return numberings > 1 || (numberings == 1 && (voters > 1 || voters == sound))
-        ? slipped
-        : Set.of();
+    return numberings > 1 || (numberings == 1 && voters > 1) ? slipped : Set.of();
   }
 
   /** Leaves out the exhibits in which a second slip may have outvoted a sound copy. */

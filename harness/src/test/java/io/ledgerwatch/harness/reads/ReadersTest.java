@@ -20,6 +20,7 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
@@ -27,6 +28,7 @@ import io.ledgerwatch.harness.reads.MisreadStore.Misread;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -593,6 +595,23 @@ class ReadersTest {
     strike("hidden", 2, 1000);
 
     assertThat(found).as("the hidden commit").isNotEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "the load does not wait for a fleet's readers of last resort",
+      failsWith = "the load waits")
+  void aFleetsLoadWaitsOnceAllUsualReadersOfAnAreaAreGone() {
+    spec = Specs.of(BANK, 1, 500, 1, 1, 18);
+    start(1, CopyKind.MEMBER, false);
+    List<String> usual = Roster.of(spec).relayed();
+    usual.forEach(this::startNode);
+    run(1500);
+
+    usual.forEach(node -> world.node(node).kill());
+    run(2000);
+
+    assertThat(loadWaitsUntil).as("the load waits").isPositive();
   }
 
   @Test

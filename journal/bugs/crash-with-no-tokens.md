@@ -1,0 +1,9 @@
+# A crash left a store with no tokens inconclusive
+
+A model that reviewed [an earlier fix](wrong-read-waited-for-tokens.md) found it. A reader saw a commit that was never acknowledged, and a crash undid it.
+
+**Cause.** History lacks that balance, and nothing showed the crash. A silence cannot, as a reader that is cut off hears the same.
+
+**Fix.** The log can tell. Only a transfer that got no reply and was fenced as absent can have shown and gone. The balance is cleared if some of those add up to it, and stays a suspicion otherwise.
+
+**Test.** `ReadAuditTest`; `NoTokensSimulationTest`, of which one seed in twelve failed before.
