@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.Outage;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Pause;
+import io.ledgerwatch.audit.Tenth;
 import io.ledgerwatch.harness.RunSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,7 +96,7 @@ public final class PauseFinder {
       }
     }
     effort.commits().gaps().stream()
-        .filter(gap -> gap.millis() >= Spans.LEAST_GAP_MILLIS + turnsMillis)
+        .filter(gap -> gap.millis() >= Math.max(Spans.LEAST_GAP_MILLIS, turnsMillis + Tenth.MILLIS))
         .forEach(barren::add);
     long accounted = barren.stream().mapToLong(Gap::to).reduce(through, Math::max);
     // Load may end before this is a pause. In less time, word of a commit may only be on its way.
