@@ -125,7 +125,8 @@ public final class KnownSecrets {
                           inJson(each),
                           URLEncoder.encode(each, UTF_8),
                           URLEncoder.encode(each, UTF_8).replace("+", "%20"),
-                          each.replace("'", "'\\''")))
+                          each.replace("'", "'\\''"),
+                          each.replace("'", "'\"'\"'")))
               .flatMap(each -> Stream.of(each, inHtml(each)))
               .distinct()
               .sorted(Comparator.comparingInt(String::length).reversed())

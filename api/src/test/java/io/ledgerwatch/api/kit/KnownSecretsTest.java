@@ -33,4 +33,11 @@ class KnownSecretsTest {
   void anAddressAloneIsNoSecret(String variable) {
     assertThat(new KnownSecrets(Map.of("DB", variable)).spellings()).isEmpty();
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"it'\\''s-mine", "it'\"'\"'s-mine"})
+  void anApostropheIsKnownAsEachShellQuotesIt(String printed) {
+    assertThat(new KnownSecrets(Map.of("A_PASSWORD", "it's-mine")).hide(printed))
+        .isEqualTo("[hidden]");
+  }
 }

@@ -217,7 +217,9 @@ final class PlanTable {
   }
 
   UsageException expected(String key, String what) {
-    return error(key, "expected %s, found %.80s".formatted(what, value(key)));
+    return error(
+        key,
+        "expected %s, found %.80s".formatted(what, TypedSecrets.repeatable(value(key).toString())));
   }
 
   UsageException error(String key, String cause) {

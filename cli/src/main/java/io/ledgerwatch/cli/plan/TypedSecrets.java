@@ -51,14 +51,16 @@ public final class TypedSecrets {
                   "(?i:authorization: *(?:bearer|basic)) +")
               .collect(Collectors.joining("|", "(?:", ")" + TYPED)));
 
+  private static final Pattern SQL_TEXT = Pattern.compile("'[^']*+'");
+
   private static final String WHY = "would appear in the report; pass it in the environment";
 
   private TypedSecrets() {}
 
-  /** A {@code --set} as an error may repeat it: without its value, if that might be a secret. */
+  /** A part of a plan as an error may repeat it: without what might be a secret. */
   static String repeatable(String assignment) {
     return assignment.matches("(?is).*(passw|passphrase|pwd|secret|token|auth|@).*")
-        ? assignment.replaceFirst("(?s)=.*", "=...")
+        ? assignment.replaceAll("://\\S*@", "://...@").replaceFirst("(?s)=.*", "=...")
         : assignment;
   }
 
@@ -91,11 +93,22 @@ public final class TypedSecrets {
               (key, value) -> {
                 boolean isCommand = !table.endsWith("options") || key.equals("command");
                 if (isCommand ? holdsOne(value.asString(), known) : key.matches("(?i).*api_?key")) {
-                  throw new UsageException(
-                      "%s.%s: holds a password, which %s".formatted(table, key, WHY));
+                  throw refusal(table, key);
                 }
               });
     }
+    for (int i = 0; i < plan.checks().size(); i++) {
+      if (SQL_TEXT
+          .matcher(plan.checks().get(i).text())
+          .results()
+          .anyMatch(text -> TEXT.matcher(text.group()).find())) {
+        throw refusal("checks." + i, "query");
+      }
+    }
+  }
+
+  private static UsageException refusal(String table, String key) {
+    return new UsageException("%s.%s: holds a password, which %s".formatted(table, key, WHY));
   }
 
   private static boolean holdsOne(String command, KnownSecrets known) {

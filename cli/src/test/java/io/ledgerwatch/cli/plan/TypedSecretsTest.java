@@ -117,4 +117,31 @@ class TypedSecretsTest {
         .hasMessageContaining(error)
         .hasMessageNotContaining("Other2");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "store.endpoints = 'postgresql://me:Other2@db/bank'",
+        "store.endpoints = [\n'db:1'\n'postgresql://me:Other2@db/bank'\n]"
+      })
+  void noErrorRepeatsThePasswordOfAUrl(String toml) {
+    assertThatThrownBy(() -> PlanFile.of("plan", toml).plan())
+        .hasMessageStartingWith("plan:")
+        .hasMessageNotContaining("Other2");
+  }
+
+  @Test
+  void aCheckMayReadAColumnOfPasswordsButNotHoldOne() {
+    TypedSecrets.refuseInCommands(
+        withCheck("SELECT 'a' FROM u WHERE password=name OR 'b' = name"), known);
+    Plan past = withCheck("SELECT dblink_exec('host=db password=Other2', 'SELECT 1')");
+    assertThatThrownBy(() -> TypedSecrets.refuseInCommands(past, known))
+        .hasMessageStartingWith("checks.0.query: holds a password");
+  }
+
+  private static Plan withCheck(String query) {
+    String toml =
+        "store.kind = 'postgresql'\nchecks = [{name = 'mine', query = \"%s\"}]".formatted(query);
+    return PlanFile.of("plan", toml).pastPlan();
+  }
 }
