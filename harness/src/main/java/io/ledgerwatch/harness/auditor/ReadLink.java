@@ -69,6 +69,7 @@ final class ReadLink implements Readers.Listener {
   private volatile Optional<Reading> due = Optional.empty();
   private volatile boolean underLoad;
   private volatile long verifiedWindow;
+  private volatile Map<String, Long> verifiedPositions = Map.of();
   private volatile @Nullable Instant loadStartedAt;
   private volatile @Nullable Readers readers;
 
@@ -158,6 +159,8 @@ final class ReadLink implements Readers.Listener {
     Facts facts = keeper.facts();
     loadStartedAt = facts.clock().loadStartedAt();
     verifiedWindow = facts.verifiedWindow();
+    Progress progress = facts.progress();
+    verifiedPositions = progress == null ? Map.of() : progress.positions();
     due = Optional.of(facts.part(Reading.NONE)).filter(any -> isDue());
     underLoad = facts.phase() == Phase.LOAD && !facts.clock().paused();
     if (!facts.part(CallsToWait.NONE).equals(calls)) {
@@ -208,6 +211,11 @@ final class ReadLink implements Readers.Listener {
   @Override
   public void suspected(Suspicions theirs) {
     loop.execute(() -> hear(theirs));
+  }
+
+  @Override
+  public long verifiedPosition(String copy) {
+    return verifiedPositions.getOrDefault(copy, 0L);
   }
 
   @Override

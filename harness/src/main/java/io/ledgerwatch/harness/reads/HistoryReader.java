@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 
 /**
  * Follows the history of a copy that lists its own changes and reads at a position, in steps from
@@ -39,6 +40,12 @@ final class HistoryReader implements Reader {
   private final Loop loop;
   private final Slices slices;
   private final Sweeps sweeps;
+
+  /**
+   * Whether the bank must be there at a position. A copy that replays the run comes by earlier
+   * ones.
+   */
+  private final LongPredicate hasTheBankAt;
 
   private final Lists lists;
   private final ListTallies tallies;
@@ -83,6 +90,7 @@ final class HistoryReader implements Reader {
     this.position = position;
 
     slices = new Slices(spec.bank().keys(), loop::nanoTime);
+    hasTheBankAt = at -> at >= listener.verifiedPosition(copy.copy());
     lists = new Lists(copy, loop, suspects);
     tallies = new ListTallies(spec, area, copy, loop, listener::listed, position);
     receipts = new ShownReceipts(listener::takenBack);
@@ -92,7 +100,8 @@ final class HistoryReader implements Reader {
       int number = partitions.size();
       KeyRange accounts = range.intersect(spec.bank().keys()).orElse(new KeyRange(0, 0));
       partitions.add(
-          new PartitionReader(copy, accounts, loop, suspects, rows -> sweeps.read(number, rows)));
+          new PartitionReader(
+              copy, accounts, hasTheBankAt, loop, suspects, rows -> sweeps.read(number, rows)));
     }
   }
 
@@ -225,7 +234,7 @@ final class HistoryReader implements Reader {
       return;
     }
     boolean unbroken = !failed && loop.nanoTime() - startedAt < Lives.UNBROKEN_NANOS;
-    if (count == 1 && area.wholeCopy()) {
+    if (count == 1 && area.wholeCopy() && hasTheBankAt.test(after)) {
       lists.check(listed, after, position, tallies.earlierState(), unbroken);
     }
     tallies.take(

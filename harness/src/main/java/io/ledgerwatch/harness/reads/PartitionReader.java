@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class PartitionReader {
   private final Suspects suspects;
   private final IntConsumer answered;
   private final long[] someAccounts;
+  private final LongPredicate hasTheBankAt;
   private final Deque<RowSample> old = new ArrayDeque<>();
   private @Nullable RowSample recent;
   private int inFlight;
@@ -47,8 +49,14 @@ final class PartitionReader {
 
   /** {@code answered} is given the number of rows in each answer. */
   PartitionReader(
-      CopyCalls copy, KeyRange accounts, Loop loop, Suspects suspects, IntConsumer answered) {
+      CopyCalls copy,
+      KeyRange accounts,
+      LongPredicate hasTheBankAt,
+      Loop loop,
+      Suspects suspects,
+      IntConsumer answered) {
     this.copy = copy;
+    this.hasTheBankAt = hasTheBankAt;
     this.loop = loop;
     this.suspects = suspects;
     this.answered = answered;
@@ -113,7 +121,7 @@ final class PartitionReader {
     }
     if (recent != null) {
       read(recent);
-    } else if (someAccounts.length > 0) {
+    } else if (someAccounts.length > 0 && hasTheBankAt.test(position)) {
       read(new RowSample(position, position, someAccounts, null));
     } else {
       readAt = loop.nanoTime();

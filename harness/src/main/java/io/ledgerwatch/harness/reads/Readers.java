@@ -55,6 +55,11 @@ public final class Readers {
     /** Takes the open suspicions of another node's readers. */
     default void suspected(Suspicions theirs) {}
 
+    /** A copy's own position at which every check has passed, as far as this node knows. */
+    default long verifiedPosition(String copy) {
+      return 0;
+    }
+
     /** How far the audit has got, as far as this node knows. */
     default long verifiedWindow() {
       return 0;

@@ -67,6 +67,7 @@ class ReadersTest {
   private World world;
   private MisreadStore store;
   private long sequence;
+  private long verified;
   private long loadWaitsUntil;
   private boolean sharded = true;
   private int accountShards = 2;
@@ -127,6 +128,11 @@ class ReadersTest {
               @Override
               public void behind() {
                 loadWaitsUntil = world.nowNanos() + 300 * World.MILLISECOND;
+              }
+
+              @Override
+              public long verifiedPosition(String copy) {
+                return verified;
               }
 
               @Override
@@ -438,6 +444,22 @@ class ReadersTest {
     strike("empty", 0, 1000);
     assertThat(found).isEmpty();
     assertThat(counts("auditor-1").notJudged()).isPositive();
+  }
+
+  @Test
+  void norIsACopyThatReplaysTheRunFromBeforeTheFill() {
+    start(1, CopyKind.MEMBER, false);
+    world.node("load").kill();
+    run(100);
+    verified = store.newest();
+
+    store.takeBack(1);
+    store.misread = (copy, key, asked) -> asked == 1 ? 0 : asked;
+    run(300);
+    store.collectedBelow = Long.MAX_VALUE;
+    run(1000);
+
+    assertThat(books.values()).flatMap(Suspicions::open).isEmpty();
   }
 
   @Test
