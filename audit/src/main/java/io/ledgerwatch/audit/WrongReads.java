@@ -39,7 +39,11 @@ public record WrongReads(@Nullable String copy, long reads, long millis, List<Ro
     /** The read before it differs, and the copy's verified history has no such change. */
     NO_SUCH_CHANGE,
     /** A later snapshot, less the transfers that the log has in between. */
-    LOG
+    LOG,
+    /** It shows a transfer, and gave its row a value that it has not had since. */
+    NEVER_HELD,
+    /** It was promised to be fresh, and no member's read or history of that time has its value. */
+    NOT_IN_HISTORY
   }
 
   /**
@@ -84,6 +88,10 @@ public record WrongReads(@Nullable String copy, long reads, long millis, List<Ro
                 "; the read before it gave %s, and the copy's history has no such change.";
             case LOG ->
                 "; a later snapshot and the intent log give %s, and no transfer that was under way explains the difference.";
+            case NOT_IN_HISTORY ->
+                "; a member gave %s before and after it, and its history has no such value between.";
+            case NEVER_HELD ->
+                "; a transfer that it shows left %s, and the audit finds no such value since.";
             case SECOND_LIST -> "; a second list has its change to %s.";
           };
       return read + rest.formatted(quote(right));

@@ -24,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -59,7 +60,7 @@ final class DoubtAudit {
     WRONG
   }
 
-  private static final class Case {
+  private final class Case {
     final Suspicion suspicion;
     final ReadDoubt doubt;
     final long heardAt;
@@ -72,19 +73,24 @@ final class DoubtAudit {
       this.doubt = doubt;
       this.heardAt = heardAt;
       askAt = heardAt;
-      state = isOfALeg() ? State.NEW : State.WRONG;
+      state = isOfALeg() || isOfAFreshBalance() ? State.NEW : State.WRONG;
     }
 
     boolean isOfALeg() {
       return doubt.read().how() == WrongReads.How.RECEIPT;
     }
 
+    boolean isOfAFreshBalance() {
+      return doubt.read().how() == WrongReads.How.NOT_IN_HISTORY;
+    }
+
     boolean isOfASlot() {
       return doubt.read().how() == WrongReads.How.ORDER_AND_AUDIT;
     }
 
+    /** The first member's history speaks for a store that does not say which copy answered. */
     String copy() {
-      return Objects.requireNonNull(doubt.reads().copy());
+      return Objects.requireNonNullElse(doubt.reads().copy(), auditors.layout().copies().get(0));
     }
 
     long through() {
@@ -185,21 +191,52 @@ final class DoubtAudit {
 
   private void ask(Case one, long checked) {
     List<Piece> pieces = history(one, checked);
-    KeyRange account = KeyRange.single(one.doubt.read().key());
-    KeyRange slot = KeyRange.single(Objects.requireNonNull(one.doubt.receipt()).key());
-    long end = ownPositionAfter(one);
     one.state = State.ASKING;
     loop.when(
-        Futures.all(List.of(auditors.captured(pieces, account), auditors.captured(pieces, slot))),
-        (histories, failure) -> {
+        one.isOfALeg() ? readForALeg(one, pieces) : readForABalance(one, pieces),
+        (judgement, failure) -> {
           one.state = State.NEW;
           one.askAt = loop.nanoTime() + AGAIN_NANOS;
           if (failure == null) {
-            judge(one, histories.get(0).changesIn(account), histories.get(1).changesIn(slot), end);
+            judgement.run();
           } else if (one.doubt.usual() && ++one.tries >= TRIES_FOR_A_USUAL_READ) {
             clear(one);
           }
         });
+  }
+
+  private CompletableFuture<Runnable> readForALeg(Case one, List<Piece> pieces) {
+    KeyRange account = KeyRange.single(one.doubt.read().key());
+    KeyRange slot = KeyRange.single(Objects.requireNonNull(one.doubt.receipt()).key());
+    long end = ownPositionAfter(one);
+    return Futures.all(List.of(auditors.captured(pieces, account), auditors.captured(pieces, slot)))
+        .thenApply(
+            histories ->
+                () ->
+                    judge(
+                        one,
+                        histories.get(0).changesIn(account),
+                        histories.get(1).changesIn(slot),
+                        end));
+  }
+
+  /** Only a history that reaches back to before the read can show that it lacks the balance. */
+  private CompletableFuture<Runnable> readForABalance(Case one, List<Piece> all) {
+    long before = one.doubt.since().floor();
+    List<Piece> pieces = all.stream().filter(piece -> piece.through() > before).toList();
+    if (pieces.isEmpty()
+        || pieces.get(0).after() > before
+        || !auditors.layout().listsCommits(one.copy())) {
+      return CompletableFuture.completedFuture(() -> clear(one));
+    }
+    KeyRange account = KeyRange.single(one.doubt.read().key());
+    return auditors
+        .captured(pieces, account)
+        .thenApply(
+            history ->
+                holds(history.changesIn(account), one.doubt.read())
+                    ? () -> clear(one)
+                    : () -> one.state = State.WRONG);
   }
 
   /**

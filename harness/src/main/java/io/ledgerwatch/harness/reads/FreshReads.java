@@ -13,6 +13,7 @@ import io.ledgerwatch.wire.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 
 /**
@@ -35,10 +36,20 @@ final class FreshReads {
   private final Loop loop;
   private final Store store;
   private final IntFunction<Suspects> suspects;
+  private final FreshBalances balances;
+  private final BiConsumer<long[], LatestRows> receipts;
   private final boolean promised;
   private long readAt;
 
-  FreshReads(Loop loop, Store store, IntFunction<Suspects> suspects) {
+  /** {@code receipts} judges the slots among some rows. */
+  FreshReads(
+      Loop loop,
+      Store store,
+      IntFunction<Suspects> suspects,
+      FreshBalances balances,
+      BiConsumer<long[], LatestRows> receipts) {
+    this.balances = balances;
+    this.receipts = receipts;
     this.loop = loop;
     this.store = store;
     this.suspects = suspects;
@@ -59,16 +70,38 @@ final class FreshReads {
       return;
     }
     readAt = loop.nanoTime();
+    SuspicionBook.Moment before = balances.now();
+    long[] keys = writes.stream().mapToLong(Write::key).toArray();
     loop.when(
-        store.readLatest(writes.stream().mapToLong(Write::key).toArray()),
+        store.readLatest(keys),
         (read, failure) -> {
-          for (int i = 0; failure == null && i < Math.min(read.size(), writes.size()); i++) {
-            if (lacks(batch, writes.get(i), read, i)) {
-              suspect(writes.get(i), read, i);
-              return;
-            }
+          if (failure == null && read.size() == keys.length) {
+            receipts.accept(keys, read);
+            judge(batch, writes, read, before);
           }
         });
+  }
+
+  private void judge(
+      Transactions batch, List<Write> writes, LatestRows read, SuspicionBook.Moment before) {
+    for (int row = 0; row < writes.size(); row++) {
+      Write write = writes.get(row);
+      if (lacks(batch, write, read, row)) {
+        suspect(write, read, row);
+        return;
+      }
+      boolean placed = write.position() > 0 && WorkerReads.position(read, row) > 0;
+      if (!placed && read.values().same(row, batch.expected(), write.index())) {
+        Row old =
+            new Row(
+                How.RECEIPT,
+                write.key(),
+                0,
+                Text.of(read.values(), row),
+                Text.of(batch.values(), write.index()));
+        balances.lackedALeg(before, old, new ReadDoubt.Slot(write.slot(), write.reached()));
+      }
+    }
   }
 
   /** Takes a read of a slot that had {@link Receipt#reached} further before the read was sent. */

@@ -100,6 +100,7 @@ final class OrderedReads {
       List<Asked> asked, List<StaleLegs.Stale> stale, Rows rows, long at, List<Runnable> waiting) {}
 
   private final CopyCalls copy;
+  private final long total;
   private final Loop loop;
   private final Listener listener;
   private final Suspects suspects;
@@ -113,8 +114,9 @@ final class OrderedReads {
   /** The heartbeat before the receipt that was last lacked. */
   private Heartbeat lackedSince = Heartbeat.NONE;
 
-  OrderedReads(CopyCalls copy, Loop loop, SuspicionBook book, Listener listener) {
+  OrderedReads(CopyCalls copy, long total, Loop loop, SuspicionBook book, Listener listener) {
     this.copy = copy;
+    this.total = total;
     this.loop = loop;
     this.listener = listener;
     suspects = new Suspects(copy.copy(), copy, 1, loop, book, listener::notJudged);
@@ -205,6 +207,7 @@ final class OrderedReads {
     }
     findStaleLeg(read);
     findImpossibleValue(read);
+    findImpossibleLeg(read);
     return read;
   }
 
@@ -302,6 +305,37 @@ final class OrderedReads {
             read.at);
         return;
       }
+    }
+  }
+
+  /**
+   * Beside a transfer's receipt, its account must be there, and hold no more than the bank does.
+   */
+  private void findImpossibleLeg(Read read) {
+    Values values = read.rows.values();
+    for (int i = 0, row = read.asked.size(); i < read.asked.size(); i++) {
+      Asked one = read.asked.get(i);
+      if (one.leg == null) {
+        continue;
+      }
+      if (reached(read.rows, i) >= one.reached
+          && (values.isAbsent(row) || Decimal.read(values, row) > total)) {
+        Row wrong =
+            new Row(
+                How.NEVER_HELD,
+                one.leg.account(),
+                read.rows.version(),
+                Text.of(values, row),
+                "" + one.leg.after());
+        // A copy that is loaded again, table by table, lacks rows too.
+        if (values.isAbsent(row) && !lives.state().life().isEmpty()) {
+          suspects.differed(lives.state(), wrong);
+        } else {
+          suspects.unlessStored(wrong);
+        }
+        return;
+      }
+      row++;
     }
   }
 

@@ -128,12 +128,20 @@ final class Suspects {
    */
   void differed(CopyState before, Row read) {
     if (!before.mayGoBack() && !(before.life().isEmpty() && before.tail().isEmpty())) {
-      ReadDoubt doubt =
-          new ReadDoubt(WrongReads.one(copy, read), Heartbeat.NONE, Heartbeat.NONE, null, false);
-      suspect(new Question.UnlessRestarted(before, new Question.NextHeartbeat(doubt, 1)));
+      suspect(new Question.UnlessRestarted(before, forTheAudit(read)));
     } else {
       notJudged.run();
     }
+  }
+
+  /** Takes a value that no transfer wrote. The read was wrong unless the audit finds damage. */
+  void unlessStored(Row read) {
+    suspect(forTheAudit(read));
+  }
+
+  private Question forTheAudit(Row read) {
+    return new Question.NextHeartbeat(
+        new ReadDoubt(WrongReads.one(copy, read), Heartbeat.NONE, Heartbeat.NONE, null, false), 1);
   }
 
   /** Takes an answer that has just come, and is contradicted already. */

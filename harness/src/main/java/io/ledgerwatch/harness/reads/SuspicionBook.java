@@ -75,6 +75,11 @@ public final class SuspicionBook {
     return origin;
   }
 
+  /** A moment that comes before any read that is sent from now on. */
+  synchronized Moment latest() {
+    return latest;
+  }
+
   /** A copy's tail token from before the reads that are under way; empty if none is known. */
   synchronized String earlierTail(String copy) {
     return earlier.tails.getOrDefault(copy, "");

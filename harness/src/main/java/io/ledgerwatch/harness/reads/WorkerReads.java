@@ -10,6 +10,9 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.judge.Text;
@@ -35,6 +38,9 @@ public final class WorkerReads {
   private final Loop loop;
   private final Store store;
   private final FreshReads fresh;
+  private final FreshBalances balances;
+  private final MissingAccounts missing;
+  private final Intents intents;
   private final OrderChecks order;
   private final SuspicionBook book;
   private final Map<Integer, Suspects> suspects = new HashMap<>();
@@ -51,7 +57,11 @@ public final class WorkerReads {
     bank = spec.bank();
     this.loop = loop;
     this.store = store;
-    fresh = new FreshReads(loop, store, this::suspects);
+    balances = new FreshBalances(spec, loop, store, book);
+    fresh = new FreshReads(loop, store, this::suspects, balances, this::judgeReceipts);
+
+    missing = new MissingAccounts(loop, store);
+    intents = new Intents(bank);
     order = new OrderChecks(spec, loop, store, book, () -> notJudged++);
     sampledAt = loop.nanoTime();
   }
@@ -89,27 +99,42 @@ public final class WorkerReads {
 
   /** Takes every read, and checks a part of one a few times a second. */
   public void saw(long[] keys, LatestRows read) {
-    if (read.readAt().size() == 0 || loop.nanoTime() - sampledAt < SAMPLE_NANOS) {
+    if (loop.nanoTime() - sampledAt < SAMPLE_NANOS) {
       return;
     }
     sampledAt = loop.nanoTime();
     int row = Math.floorMod(samples++, read.size());
+    judgeReceipts(keys, read);
     learnOpening(keys, read, row);
-    readAgain(keys, read, row, false);
+    if (canBeReadAgain(read, row)) {
+      readAgain(keys, read, row, false);
+    } else {
+      balances.sample(keys);
+    }
   }
 
   /** Takes a read that gave an account no balance, or more than the whole bank has. */
   public void noBalance(long[] keys, LatestRows read, int row) {
-    if (!hasReachedOpening(keys, read, row)) {
-      notJudged++;
-      return;
-    }
     int source = source(read, row);
     String got = Text.of(read.values(), row);
     Row wrong = new Row(How.LATER_READ, keys[row], position(read, row), got, null);
     long notBefore =
         calls(source).readsThePast() ? Math.max(wrong.position(), read.writtenAt().get(row)) : 0;
-    suspects(source).suspect(new Question.NoBalance(wrong, notBefore));
+    Runnable suspect = () -> suspects(source).suspect(new Question.NoBalance(wrong, notBefore));
+    if (hasReachedOpening(keys, read, row)) {
+      suspect.run();
+    } else {
+      notJudged++;
+      missing.look(wrong, suspect);
+    }
+  }
+
+  /** Whether the copy that gave a row can be asked for it at the same position. */
+  private boolean canBeReadAgain(LatestRows read, int row) {
+    int source = source(read, row);
+    return source != UNKNOWN_SOURCE
+        && position(read, row) != 0
+        && store.kind(store.copies().get(source)).oldReads();
   }
 
   static int source(LatestRows read, int row) {
@@ -118,6 +143,26 @@ public final class WorkerReads {
 
   static long position(LatestRows read, int row) {
     return row < read.readAt().size() ? read.readAt().get(row) : 0;
+  }
+
+  /**
+   * However old a receipt is, it must be the one that its worker drew. The slot may be damaged, and
+   * is soon written again, so only the audit can tell that it was the read that was wrong.
+   */
+  private void judgeReceipts(long[] keys, LatestRows read) {
+    for (int row = 0; row < Math.min(keys.length, SAMPLE_ROWS); row++) {
+      Receipt shown = Text.isSlot(keys[row]) ? Receipt.read(read.values(), row) : null;
+      if (shown != null && !shown.fences() && !canBeReadAgain(read, row)) {
+        Receipt drawn = intents.draw(Streams.ofSlotKey(keys[row]), shown.sequence());
+        if (!shown.equals(drawn)) {
+          suspects(source(read, row))
+              .unlessStored(
+                  new Row(
+                      How.NEVER_HELD, keys[row], position(read, row), shown.text(), drawn.text()));
+          return;
+        }
+      }
+    }
   }
 
   /** A member that is being filled again may be read, and has no rows yet. */
@@ -158,13 +203,10 @@ public final class WorkerReads {
   private void readAgain(long[] keys, LatestRows read, int row, boolean differedBefore) {
     int source = source(read, row);
     long position = position(read, row);
-    if (source == UNKNOWN_SOURCE || position == 0) {
+    if (!canBeReadAgain(read, row)) {
       return;
     }
     CopyCalls copy = calls(source);
-    if (!copy.readsThePast()) {
-      return;
-    }
     CopyState before = new CopyState("", book.earlierTail(copy.copy()), "", 0);
     int[] rows =
         IntStream.range(row, keys.length)

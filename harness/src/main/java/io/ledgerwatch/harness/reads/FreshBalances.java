@@ -1,0 +1,158 @@
+package io.ledgerwatch.harness.reads;
+
+import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Promise;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.Values;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Samples the balances of a store that promises fresh reads, and cannot repeat one at its position.
+ * A wrong one leaves no trace, as the transfer that builds on it is refused. So some accounts are
+ * read in the same way between two reads of the first member. If those two agree on another
+ * balance, only a transfer and its reverse explain it, and the audit looks for them.
+ */
+final class FreshBalances {
+  /** All worker nodes together take a sample this often. */
+  private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** By then a member that is a little behind has caught up with the fresh read. */
+  private static final Duration CATCHING_UP = Duration.ofSeconds(1);
+
+  /** Only so many of the coldest are taken, since a hot account often returns to a balance. */
+  private static final int ACCOUNTS = 4;
+
+  private final Loop loop;
+  private final CopyCalls member;
+  private final SuspicionBook book;
+  private final Intents intents;
+  private final long ownGapNanos;
+  private long dueAt;
+  private String lastRaised = "";
+
+  FreshBalances(RunSpec spec, Loop loop, Store store, SuspicionBook book) {
+    this.loop = loop;
+    this.book = book;
+    member = new CopyCalls(store, store.copies().get(0));
+    intents = new Intents(spec.bank());
+    ownGapNanos = GAP_NANOS * spec.workerNodes().size();
+    dueAt = loop.nanoTime();
+  }
+
+  /** Takes the keys of a worker's read, and samples some of them if that is due. */
+  void sample(long[] keys) {
+    Store store = member.store();
+    SuspicionBook.Moment before = now();
+    if (loop.nanoTime() - dueAt < 0 || !canJudge(before)) {
+      return;
+    }
+    dueAt = loop.nanoTime() + ownGapNanos;
+    long[] asked = heartbeatAndColdest(keys);
+    CompletableFuture<Rows> first = member.readNow(asked);
+    CompletableFuture<LatestRows> fresh = first.thenCompose(rows -> store.readLatest(asked));
+    loop.when(
+        fresh,
+        (read, failure) -> {
+          if (failure == null && read.size() == asked.length) {
+            compare(before, first.join(), read.values());
+          }
+        });
+  }
+
+  /**
+   * Takes a fresh read that gave an account its balance from before an acknowledged transfer.
+   *
+   * @param before a moment before that read was sent
+   */
+  void lackedALeg(SuspicionBook.Moment before, Row read, ReadDoubt.Slot receipt) {
+    if (canJudge(before)) {
+      loop.schedule(CATCHING_UP, () -> readAgain(before, read, receipt));
+    }
+  }
+
+  SuspicionBook.Moment now() {
+    return book.latest();
+  }
+
+  /** A failover may take a transfer out of history, and only the tail token tells of one. */
+  private boolean canJudge(SuspicionBook.Moment before) {
+    Store store = member.store();
+    return !tail(before).isEmpty()
+        && store.history().isPresent()
+        && store.promises().contains(Promise.FRESH_READS);
+  }
+
+  private long[] heartbeatAndColdest(long[] keys) {
+    LongStream coldest =
+        LongStream.of(keys)
+            .filter(Text::isAccount)
+            .distinct()
+            .boxed()
+            .sorted(Comparator.comparingLong(intents::rankOf).reversed())
+            .limit(ACCOUNTS)
+            .mapToLong(key -> key);
+    return LongStream.concat(LongStream.of(Heartbeat.KEY), coldest).toArray();
+  }
+
+  private void compare(SuspicionBook.Moment before, Rows held, Values fresh) {
+    if (Heartbeat.read(held.values(), 0).floor() < before.verified()) {
+      return; // The member may be being filled again.
+    }
+    IntStream.range(1, held.size())
+        .filter(row -> !fresh.same(row, held.values(), row))
+        .mapToObj(
+            row ->
+                new Row(
+                    WrongReads.How.NOT_IN_HISTORY,
+                    held.keys().get(row),
+                    0,
+                    Text.of(fresh, row),
+                    Text.of(held.values(), row)))
+        .findFirst()
+        .ifPresent(read -> loop.schedule(CATCHING_UP, () -> readAgain(before, read, null)));
+  }
+
+  private void readAgain(SuspicionBook.Moment before, Row read, ReadDoubt.@Nullable Slot receipt) {
+    CompletableFuture<Rows> second = member.readNow(new long[] {read.key()});
+    loop.when(
+        second.thenCompose(rows -> member.store().readLatest(new long[] {Heartbeat.KEY})),
+        (marker, failure) -> {
+          if (failure == null
+              && marker.size() == 1
+              && Objects.equals(Text.of(second.join().values(), 0), read.right())
+              && book.all().open().stream().noneMatch(one -> one.name().equals(lastRaised))) {
+            raise(before, read, receipt, Heartbeat.read(marker.values(), 0));
+          }
+        });
+  }
+
+  private void raise(
+      SuspicionBook.Moment before, Row read, ReadDoubt.@Nullable Slot receipt, Heartbeat now) {
+    Heartbeat since = new Heartbeat(0, 0, before.verified());
+    ReadDoubt doubt = new ReadDoubt(WrongReads.one(null, read), since, now, receipt, true);
+    Question question =
+        new Question.NextHeartbeat(doubt, now.ordinal() + BalanceChanges.HEARTBEATS_AHEAD);
+    CopyState state = new CopyState("", tail(before), "", 0);
+    lastRaised = book.raise(null, new Question.UnlessRestarted(state, question)).name();
+  }
+
+  private String tail(SuspicionBook.Moment moment) {
+    return moment.tails().getOrDefault(member.copy(), "");
+  }
+}

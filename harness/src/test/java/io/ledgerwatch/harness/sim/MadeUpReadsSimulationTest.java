@@ -1,0 +1,193 @@
+package io.ledgerwatch.harness.sim;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.ledgerwatch.api.ForwardingSnapshot;
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Longs;
+import io.ledgerwatch.api.Promise;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Snapshots;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.Values;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.harness.sim.store.Mode;
+import io.ledgerwatch.testing.KnownIssue;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** For four seconds workers are given rows that no copy ever held, with no source or position. */
+class MadeUpReadsSimulationTest {
+  /** Gives what is shown in place of a row's value; null is no row. */
+  private interface Lie extends BiFunction<Long, String, String> {}
+
+  private enum Told {
+    IN_FRESH_READS,
+    IN_READS_THAT_MAY_BE_STALE,
+    IN_A_REPLICAS_SNAPSHOTS
+  }
+
+  @Test
+  void aFreshBalanceIsHeldAgainstHistory() {
+    playWithWrongBalances(Told.IN_FRESH_READS);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "nothing bounds the history in which a stale balance must lie",
+      failsWith = "found \\[].*PASS")
+  void soIsOneThatMayBeStale() {
+    playWithWrongBalances(Told.IN_READS_THAT_MAY_BE_STALE);
+  }
+
+  private static void playWithWrongBalances(Told where) {
+    play(
+        where,
+        (key, value) ->
+            Text.isAccount(key) && key % 2 == 1 ? "" + (Long.parseLong(value) + 77) : value);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"IN_FRESH_READS", "IN_READS_THAT_MAY_BE_STALE"})
+  void aReceiptIsHeldAgainstItsIntent(Told where) {
+    play(
+        where,
+        (key, value) ->
+            Text.isSlot(key) && value != null && !Text.receipt(key, value).fences()
+                ? value + "0"
+                : value);
+  }
+
+  @Test
+  void anEmptyAnswerIsWrongWhileEveryCopyHasTheBank() {
+    play(Told.IN_READS_THAT_MAY_BE_STALE, (key, value) -> null);
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "999999999999")
+  void anAccountBesideItsReceiptHasAPossibleBalance(String shown) {
+    play(Told.IN_A_REPLICAS_SNAPSHOTS, (key, value) -> Text.isAccount(key) ? shown : value);
+  }
+
+  private static void play(Told where, Lie lie) {
+    Schedules.requireAllHold(2, seed -> new Lying(seed, where, lie));
+  }
+
+  private static final class Lying extends RunSchedule {
+    private final Told where;
+    private final Lie lie;
+    private boolean lying;
+
+    Lying(long seed, Told where, Lie lie) {
+      super(seed, false);
+      this.where = where;
+      this.lie = lie;
+      troubled = false;
+      reading = true;
+      modes.removeAll(List.of(Mode.NO_HISTORY, Mode.STALE_READS));
+      modes.add(Mode.NO_OLD_READS);
+    }
+
+    @Override
+    void plan() {
+      underLoad(3000, 3100, () -> lying = true);
+      underLoad(7000, 7100, () -> lying = false);
+    }
+
+    private boolean liesTo(SimNode node) {
+      return lying && spec.workerNodes().contains(node.self());
+    }
+
+    /** The store refuses a transfer that builds on a lie, so none leaves a trace. */
+    private LatestRows shown(SimNode node, long[] keys, LatestRows right) {
+      Values values = shown(node, keys, right.values());
+      Longs stamps = new Longs(keys.length);
+      for (int i = 0; i < keys.length; i++) {
+        stamps.add(values.same(i, right.values(), i) ? right.stamps().get(i) : -1);
+      }
+      return new LatestRows(values, stamps, right.writtenAt());
+    }
+
+    private Values shown(SimNode node, long[] keys, Values right) {
+      if (!liesTo(node)) {
+        return right;
+      }
+      Values values = new Values(keys.length);
+      for (int i = 0; i < keys.length; i++) {
+        String text = lie.apply(keys[i], Text.of(right, i));
+        values.add(text == null ? null : text.getBytes(US_ASCII));
+      }
+      return values;
+    }
+
+    @Override
+    Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public Set<Promise> promises() {
+          Set<Promise> promises = new HashSet<>(super.promises());
+          promises.remove(Promise.FRESH_READS);
+          if (where == Told.IN_FRESH_READS) {
+            promises.add(Promise.FRESH_READS);
+          }
+          return promises;
+        }
+
+        @Override
+        public CompletableFuture<LatestRows> readLatest(long[] keys) {
+          return super.readLatest(keys)
+              .thenApply(
+                  read -> where == Told.IN_A_REPLICAS_SNAPSHOTS ? read : shown(node, keys, read));
+        }
+
+        @Override
+        public Optional<Snapshots> snapshots() {
+          Snapshots inner = super.snapshots().orElseThrow();
+          return Optional.of(
+              copy ->
+                  inner
+                      .open(copy)
+                      .thenApply(
+                          open ->
+                              where == Told.IN_A_REPLICAS_SNAPSHOTS && copy.equals("replica-1")
+                                  ? struck(node, open)
+                                  : open));
+        }
+      };
+    }
+
+    private Snapshots.Snapshot struck(SimNode node, Snapshots.Snapshot open) {
+      return new ForwardingSnapshot(open) {
+        @Override
+        public CompletableFuture<Rows> read(long[] keys) {
+          return super.read(keys)
+              .thenApply(
+                  rows -> new Rows(rows.version(), rows.keys(), shown(node, keys, rows.values())));
+        }
+      };
+    }
+
+    @Override
+    void judge(RunState report) {
+      List<String> kinds = report.findings().stream().map(Finding::kind).distinct().toList();
+      require(
+          kinds.equals(List.of("wrong-read")),
+          Broken.Invariant.RIGHT_FINDING,
+          "found " + kinds,
+          report);
+    }
+  }
+}
