@@ -145,7 +145,7 @@ final class RowPage {
     return arrays[slot];
   }
 
-  private static int slot(long key) {
+  static int slot(long key) {
     return (int) key & (ROWS - 1);
   }
 

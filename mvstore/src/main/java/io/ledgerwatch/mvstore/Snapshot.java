@@ -13,6 +13,7 @@ import io.ledgerwatch.api.Values;
 final class Snapshot {
   private final RowPages pages;
   private final ChangeLog log;
+  private final Shortcuts shortcuts;
   private final ChangeLog.Cursor cursor;
   private final long version;
 
@@ -31,7 +32,8 @@ final class Snapshot {
   @SuppressWarnings("UnusedVariable")
   private long touched;
 
-  Snapshot(RowPages pages, ChangeLog log, long version) {
+  Snapshot(RowPages pages, ChangeLog log, Shortcuts shortcuts, long version) {
+    this.shortcuts = shortcuts;
     this.pages = pages;
     this.log = log;
     this.version = version;
@@ -99,14 +101,17 @@ final class Snapshot {
   private void take(int row, RowPage page, long key) {
     earliest[row] = ChangeLog.NONE;
     if (page.writtenAt(key) > version) {
-      candidates[walking] = page.lastChange(key);
+      // The block at the horizon may also have changes that are not above the version.
+      candidates[walking] =
+          shortcuts.from(key, horizon + ChangeLog.BLOCK_BYTES, page.lastChange(key));
       walkers[walking++] = row;
     }
   }
 
   /** Takes every chain in hand back one step at a time, until each has reached the version. */
   private void walk() {
-    while (walking > 0) {
+    for (int depth = 0; walking > 0; depth++) {
+      boolean marks = depth > 0 && depth % Shortcuts.SPACING == 0;
       long sum = 0;
       for (int i = 0; i < walking; i++) {
         sum += log.touch(candidates[i]);
@@ -117,6 +122,9 @@ final class Snapshot {
       for (int i = 0; i < walking; i++) {
         if (cursor.moveTo(candidates[i]).version > version) {
           earliest[walkers[i]] = candidates[i];
+          if (marks && !cursor.isFill()) {
+            shortcuts.add(cursor.key, candidates[i], log.start());
+          }
           candidates[still] = cursor.previous();
           walkers[still] = walkers[i];
           still += candidates[still] >= horizon ? 1 : 0;

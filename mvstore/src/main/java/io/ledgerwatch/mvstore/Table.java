@@ -26,6 +26,7 @@ public final class Table {
 
   private RowPages pages = new RowPages();
   private final ChangeLog log = new ChangeLog();
+  private final Shortcuts shortcuts = new Shortcuts();
   private long floor;
   private long applied;
   private long written;
@@ -172,6 +173,7 @@ public final class Table {
   public void collect(long version) {
     floor = Math.max(floor, Math.min(version, applied));
     log.collect(floor);
+    shortcuts.collect(log.start());
   }
 
   /** The version of each key's last write, but at most {@code limit}; 0 if it had none. */
@@ -200,13 +202,13 @@ public final class Table {
   /** One row for each key, absent if there was none at that version. */
   public Rows read(long version, Longs keys) {
     checkRead(version, version);
-    return new Snapshot(pages, log, version).read(keys);
+    return new Snapshot(pages, log, shortcuts, version).read(keys);
   }
 
   /** The first page of the rows that a range had at a version. */
   public Scanned scan(long version, KeyRange range) {
     checkRead(version, version);
-    return new Snapshot(pages, log, version).scan(range);
+    return new Snapshot(pages, log, shortcuts, version).scan(range);
   }
 
   /** The first page of the changes to a range, from a mark up to a version. */

@@ -10,7 +10,6 @@ import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Values;
-import io.ledgerwatch.testing.KnownIssue;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -139,9 +138,6 @@ class TableTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "each read of the past walks every later change of its rows",
-      failsWith = "expected: 2000\\s+but was: 768")
   void aLateReaderWalksTheLongChainsOnlyOnce() {
     for (long version = 1; version <= 200_000; version++) {
       put(version, version % 2000, "v" + version);

@@ -170,6 +170,7 @@ public final class Copies {
     return new Step.Reader(
         copy,
         given.ledger,
+        new KnownAborts(given.ledger),
         new Intents(given.bank),
         given.slots,
         (transfer, position) -> given.notebook.isVerified(transfer, name, position));

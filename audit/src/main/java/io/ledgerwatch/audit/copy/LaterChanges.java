@@ -6,7 +6,6 @@ import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.Decimal;
-import java.util.BitSet;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +17,6 @@ import org.agrona.collections.Long2LongHashMap;
 /** The changes above a position, by which the rows of a later snapshot are rolled back to it. */
 final class LaterChanges {
   private static final int NONE = -1;
-  private static final int LEAST_TO_MERGE = 1 << 17;
 
   private final Changes changes;
   private final Long2LongHashMap last = new Long2LongHashMap(NONE);
@@ -38,57 +36,25 @@ final class LaterChanges {
    */
   static CompletableFuture<LaterChanges> of(
       Copy history, WantedRows wanted, long position, SnapshotContents cut) {
-    Merger merger = new Merger(wanted.filter(), cut);
+    LongPredicate isWanted = wanted.filter();
+    NetChanges held = new NetChanges();
+    Changes rest = new Changes(16);
+    Consumer<Changes> sort =
+        page -> {
+          for (int i = 0; i < page.size(); i++) {
+            if (!isWanted.test(page.keys().get(i))) {
+              continue;
+            }
+            if (cut.isWhole(page.versions().get(i))) {
+              held.add(page, i);
+            } else {
+              rest.add(page, i);
+            }
+          }
+        };
     return history
-        .changes(wanted.range(), position, cut.end(), merger::add)
-        .thenApply(done -> new LaterChanges(merger.all));
-  }
-
-  private static final class Merger {
-    private final LongPredicate isWanted;
-    private final SnapshotContents cut;
-    private Changes all = new Changes(16);
-    private int mergeAt = LEAST_TO_MERGE;
-
-    Merger(LongPredicate isWanted, SnapshotContents cut) {
-      this.isWanted = isWanted;
-      this.cut = cut;
-    }
-
-    void add(Changes page) {
-      for (int i = 0; i < page.size(); i++) {
-        if (isWanted.test(page.keys().get(i))) {
-          all.add(page, i);
-        }
-      }
-      if (all.size() >= mergeAt) {
-        all = new LaterChanges(all).merged(cut);
-        mergeAt = Math.max(LEAST_TO_MERGE, 2 * all.size());
-      }
-    }
-  }
-
-  /** Each row's changes that a snapshot must hold, as one change. */
-  private Changes merged(SnapshotContents cut) {
-    int[] first = new int[previous.length];
-    BitSet overwritten = new BitSet();
-    for (int i = 0; i < first.length; i++) {
-      boolean follows = previous[i] != NONE && cut.isWhole(changes.versions().get(i));
-      first[i] = follows ? first[previous[i]] : i;
-      if (follows) {
-        overwritten.set(previous[i]);
-      }
-    }
-    Changes merged = new Changes(first.length - overwritten.cardinality());
-    for (int i = overwritten.nextClearBit(0);
-        i < first.length;
-        i = overwritten.nextClearBit(i + 1)) {
-      merged.versions().add(changes.versions().get(i));
-      merged.keys().add(changes.keys().get(i));
-      merged.before().add(changes.before(), first[i]);
-      merged.after().add(changes.after(), i);
-    }
-    return merged;
+        .changes(wanted.range(), position, cut.end(), sort)
+        .thenApply(done -> new LaterChanges(held.followedBy(rest)));
   }
 
   boolean touches(long key) {

@@ -61,6 +61,7 @@ record Step(
   record Reader(
       Copy copy,
       Ledger ledger,
+      KnownAborts aborts,
       Intents intents,
       int ring,
       BiPredicate<TransferId, Long> verifiedBy) {
@@ -89,13 +90,9 @@ record Step(
      * explain its accounts too.
      */
     private CompletableFuture<Step> read(
-        long after,
-        long through,
-        Changes turned,
-        Map<TransferColumns.Id, Transfer> logged,
-        long[] suspects) {
+        long after, long through, Changes turned, PassedOver logged, long[] suspects) {
       List<TransferColumns.Id> open =
-          open(turned, logged).stream()
+          logged.open().stream()
               .filter(id -> !verifiedBy.test(new TransferId(id.stream(), id.sequence()), after))
               .toList();
       Changes changes = unmerged(turned, logged);
@@ -170,7 +167,7 @@ record Step(
       return logged(turned)
           .thenApply(
               logged -> {
-                List<TransferColumns.Id> open = open(turned, logged);
+                List<TransferColumns.Id> open = logged.open();
                 if (!open.isEmpty()) {
                   throw noOutcome(open);
                 }
@@ -184,18 +181,26 @@ record Step(
           .flatMap(i -> turn(turned, i).between().stream());
     }
 
-    private CompletableFuture<Map<TransferColumns.Id, Transfer>> logged(Changes turned) {
-      return TransferColumns.logged(ledger, between(turned).toList(), ring);
+    private CompletableFuture<PassedOver> logged(Changes turned) {
+      return aborts
+          .without(between(turned).toList())
+          .thenCompose(
+              ids ->
+                  TransferColumns.logged(ledger, ids, ring)
+                      .thenApply(records -> new PassedOver(ids, records)));
     }
 
-    private List<TransferColumns.Id> open(
-        Changes turned, Map<TransferColumns.Id, Transfer> logged) {
-      return between(turned)
-          .filter(id -> !logged.containsKey(id) || logged.get(id).outcome() == Outcome.UNKNOWN)
-          .toList();
+    /** The transfers that slots passed over and that may have committed, and the log's records. */
+    private record PassedOver(
+        List<TransferColumns.Id> ids, Map<TransferColumns.Id, Transfer> records) {
+      List<TransferColumns.Id> open() {
+        return ids.stream()
+            .filter(id -> !records.containsKey(id) || records.get(id).outcome() == Outcome.UNKNOWN)
+            .toList();
+      }
     }
 
-    private Changes unmerged(Changes turned, Map<TransferColumns.Id, Transfer> logged) {
+    private Changes unmerged(Changes turned, PassedOver logged) {
       Changes changes = new Changes(turned.size() * 3);
       byte[] buffer = new byte[Receipt.MAX_LENGTH];
       for (int i = 0; i < turned.size(); i++) {
@@ -282,10 +287,10 @@ record Step(
     }
 
     /** The receipts that a slot held only between the two reads, oldest first. */
-    private List<Receipt> overwritten(Turn turn, Map<TransferColumns.Id, Transfer> logged) {
+    private List<Receipt> overwritten(Turn turn, PassedOver logged) {
       List<Receipt> receipts = new ArrayList<>();
       for (TransferColumns.Id id : turn.between()) {
-        Transfer transfer = logged.get(id);
+        Transfer transfer = logged.records.get(id);
         if (transfer != null && transfer.outcome() == Outcome.COMMITTED) {
           receipts.add(transfer.receipt());
         }

@@ -7,7 +7,6 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Decimal;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -43,9 +42,6 @@ class LaterChangesTest {
       };
 
   @Test
-  @KnownIssue(
-      value = "a late snapshot's changes are merged only in bulk, which stalls its auditor",
-      failsWith = "\\[20L, 30L, 40L.*to contain exactly")
   void aRowTakesOneEntryForAllThatTheSnapshotMustHoldAndOneForEachLaterChange() {
     SeenHeartbeat end = new SeenHeartbeat(LAST, "");
     SnapshotContents cut = new SnapshotContents(List.of(end, end, end), LAST - 1);

@@ -152,6 +152,7 @@ class UngroupedTest {
         new Step.Reader(
             follower,
             model.source,
+            new KnownAborts(model.source),
             new Intents(Source.BANK),
             model.source.ring,
             (transfer, position) -> false);

@@ -255,6 +255,11 @@ public final class Audit {
             .isPresent();
   }
 
+  /** Whether there are windows after this one, and all of them still wait out the plan's delay. */
+  public boolean holdsBackAllAfter(Window window) {
+    return delayNanos > 0 && !delayed.isEmpty() && windows.last().ordinal() == window.ordinal();
+  }
+
   /** Stops waiting out the plan's audit delay, once the load is over. */
   public void hurry() {
     delayNanos = 0;

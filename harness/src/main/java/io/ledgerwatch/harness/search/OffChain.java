@@ -64,7 +64,8 @@ final class OffChain {
     }
 
     void note(Window read) {
-      if (read.ordinal() != window) {
+      // A copy cannot be behind while the plan's delay holds every window back.
+      if (read.ordinal() != window || audit.holdsBackAllAfter(read)) {
         window = read.ordinal();
         since = loop.nanoTime();
       }
