@@ -47,6 +47,9 @@ class PatroniIT {
       assertThat(report.get("verified_through").propertyNames())
           .containsExactlyInAnyOrder("primary", "replica-1", "replica-2");
       assertThat(log(1)).contains("DCS is not accessible", "pg_rewind exit code=0");
+      assertThat(walAfter(fork(), "run/data/member-1/abandoned-wal"))
+          .as("what the rewind undid")
+          .contains("CHECKPOINT_SHUTDOWN");
       assertThat(log(2) + log(3)).contains("promoted self to leader", "Demoting self (graceful)");
     }
   }
@@ -156,12 +159,15 @@ class PatroniIT {
         .orElseThrow();
   }
 
-  /** The commits in the copied WAL that changed an account. */
-  private List<String> transfersAfter(String lsn, String accounts) throws Exception {
+  private String walAfter(String lsn, String folder) throws Exception {
     String waldump = Program.start(dir, "pg_config", "--bindir").expect(0).strip() + "/pg_waldump";
     // It ends with an error where the WAL does.
-    Matcher record =
-        RECORD.matcher(Program.start(dir, waldump, "-p", "wal", "-t", "2", "-s", lsn).expect(1));
+    return Program.start(dir, waldump, "-p", folder, "-t", "2", "-s", lsn).expect(1);
+  }
+
+  /** The commits in the copied WAL that changed an account. */
+  private List<String> transfersAfter(String lsn, String accounts) throws Exception {
+    Matcher record = RECORD.matcher(walAfter(lsn, "wal"));
     Set<String> transfers = new HashSet<>();
     List<String> commits = new ArrayList<>();
     while (record.find()) {
