@@ -21,6 +21,7 @@ import io.ledgerwatch.report.Words;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -172,14 +173,17 @@ public final class CleanCommand implements Callable<Integer> {
     System.out.println(Words.printable(line));
   }
 
-  private static boolean endFaults(RunFolder run, Plan.Store store) throws IOException {
+  private boolean endFaults(RunFolder run, Plan.Store store) throws IOException {
     if (!Files.exists(run.plan())) {
       throw new UsageException(run.root() + " is not the folder of a run");
     }
     if (!Reaper.reapUnlessInUse(run)) {
       throw new UsageException("a run is under way in " + run.root());
     }
-    List<Reason> left = Leftovers.end(run, store.commands(), CleanCommand::say);
+    List<Reason> left = new ArrayList<>(Leftovers.end(run, store.commands(), CleanCommand::say));
+    if (out != null) {
+      left.addAll(Leftovers.ofFirstHost(run));
+    }
     left.forEach(reason -> say(reason.text()));
     return left.isEmpty();
   }

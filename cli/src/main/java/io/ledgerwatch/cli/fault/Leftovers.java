@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -110,6 +111,21 @@ public final class Leftovers {
       }
     }
     return own::containsKey;
+  }
+
+  /** The first host's faults on members, of whose end another host's folder has not heard. */
+  public static List<Reason> ofFirstHost(RunFolder folder) throws IOException {
+    if (!DeedFile.exists(folder)) {
+      return List.of();
+    }
+    Plan plan = PlanFile.read(folder.plan()).pastPlan();
+    try (DeedBook book = new DeedBook(folder, plan)) {
+      Set<String> members =
+          new StoreCommands(plan, plan.store().commands(), folder, book).members().keySet();
+      return reachesMembers(folder, plan)
+          ? List.of()
+          : new Dues(plan, folder.root(), book.known()).inForce(members::contains);
+    }
   }
 
   static String ended(String node) {

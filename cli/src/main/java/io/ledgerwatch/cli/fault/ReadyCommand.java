@@ -33,11 +33,18 @@ public record ReadyCommand(String script, RunFolder folder, Duration patience) {
             .formatted(when, Words.span(patience.toMillis()), ailment));
   }
 
-  /** Waits before a run, and says why that cannot begin, if it cannot. */
-  public Optional<Reason> await(BooleanSupplier cutShort) {
+  /**
+   * Waits before a run, and says why that cannot begin, if it cannot.
+   *
+   * @param begun whether it has, so that its own faults may be what keeps the cluster unwell
+   */
+  public Optional<Reason> await(BooleanSupplier cutShort, BooleanSupplier begun) {
     long deadline = System.nanoTime() + patience.toNanos();
     while (true) {
       Optional<Shell.Failure> failure = ask(cutShort);
+      if (failure.isPresent() && begun.getAsBoolean()) {
+        return Optional.empty();
+      }
       if (failure.filter(Shell.Failure::missing).isPresent()) {
         String text = "Whether the cluster is ready cannot be asked: " + failure.get().text() + ".";
         return Optional.of(new Reason(ReasonCode.NOT_READY, text));

@@ -89,6 +89,16 @@ public final class Joining {
     }
   }
 
+  /** Whether the founder's fellow hosts tell of a run that is going on. */
+  public static boolean isUnderWay(Wiring wiring, String founder) {
+    try (Lobby lobby = new Lobby(wiring, founder)) {
+      Panel panel = Panel.of(founder, lobby.hostsWithNodes());
+      return panel.live(lobby.ask(panel.hosts())).isPresent();
+    } catch (UncheckedIOException | IllegalArgumentException e) {
+      throw new UsageException("fleet: " + e.getMessage(), e);
+    }
+  }
+
   /** Whether a quorum is in reach and not in this run. Otherwise this host may be cut off. */
   private boolean haveMovedOn(Panel panel, Lobby lobby, Map<String, Greeting> heard, Identity run) {
     List<String> holders = panel.holders(heard, run);

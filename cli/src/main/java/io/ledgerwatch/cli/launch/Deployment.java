@@ -178,20 +178,7 @@ public final class Deployment implements AutoCloseable {
             : followers.stream().map(each -> Followers.examined(plan, each)).toList();
     copies = Stream.concat(copies.stream(), followers.stream().map(Follower::name)).toList();
     Plan.Fleet fleet = plan.fleet();
-    Wiring wiring =
-        new Wiring(
-            topology.spec(plan),
-            plan.size(),
-            plan.store().kind(),
-            store.settings(),
-            followers,
-            plan.store().jars(),
-            plan.store().history(),
-            addresses,
-            site.bind(),
-            site.loopback(),
-            fleet == null ? null : fleet.tls(),
-            Jvm.networkThreads(plan));
+    Wiring wiring = wiring(addresses);
     RunFolder.replaceDurably(folder.wiring(), Json.MAPPER.writeValueAsString(wiring));
     if (fleet == null) {
       Secret.create(folder);
@@ -315,6 +302,29 @@ public final class Deployment implements AutoCloseable {
       connection = RunConnection.client(folder, Wiring.read(folder));
     }
     return run.isPresent();
+  }
+
+  private Wiring wiring(Map<String, Address> addresses) {
+    Plan.Fleet fleet = plan.fleet();
+    return new Wiring(
+        topology.spec(plan),
+        plan.size(),
+        plan.store().kind(),
+        store.settings(),
+        followers,
+        plan.store().jars(),
+        plan.store().history(),
+        addresses,
+        site.bind(),
+        site.loopback(),
+        fleet == null ? null : fleet.tls(),
+        Jvm.networkThreads(plan));
+  }
+
+  /** Whether a fleet's other hosts are at work. The first asks this, and needs no store for it. */
+  boolean isRunUnderWay() {
+    String host = site.host();
+    return host != null && Joining.isUnderWay(wiring(site.addresses()), host);
   }
 
   /** Marks a fleet's run as over. Until then it goes on without this host, and keeps its prefix. */

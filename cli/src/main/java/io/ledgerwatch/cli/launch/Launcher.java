@@ -348,7 +348,7 @@ public final class Launcher {
   private Optional<Reason> awaitReady(Deployment deployment, Interrupt interrupt) {
     return ReadyCommand.of(plan, deployment.folder())
         .filter(any -> deployment.site().first() && !deployment.rejoined())
-        .flatMap(ready -> ready.await(interrupt::happened));
+        .flatMap(ready -> ready.await(interrupt::happened, deployment::isRunUnderWay));
   }
 
   /** Every host waits for all log nodes, since each reads from its peers. */

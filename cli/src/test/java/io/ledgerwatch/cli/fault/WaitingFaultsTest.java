@@ -246,7 +246,7 @@ class WaitingFaultsTest {
     step(1);
     ReadyCommand.of(plan, supervisor.folder())
         .orElseThrow()
-        .await(() -> false)
+        .await(() -> false, () -> false)
         .ifPresent(unwell::add);
     now = 2100;
     until(() -> !injector.needsLoad());
@@ -275,7 +275,10 @@ class WaitingFaultsTest {
   @Test
   void aReadyThatIsMissingIsNotWaitedForAndAHoldNeedsItsUndo() throws IOException {
     start("ready = 'no-such-tool'\npause = 'true'", "at='0s', " + HOLD);
-    assertThat(ReadyCommand.of(plan, supervisor.folder()).orElseThrow().await(() -> false))
+    assertThat(
+            ReadyCommand.of(plan, supervisor.folder())
+                .orElseThrow()
+                .await(() -> false, () -> false))
         .isPresent();
     assertThat(Files.readAllLines(supervisor.folder().log("ready"))).hasSize(1);
     assertThatThrownBy(PlanFile.of("plan", plan.toToml()).set("faults.0.action=pause")::plan)

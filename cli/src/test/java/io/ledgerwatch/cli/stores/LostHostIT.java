@@ -11,6 +11,7 @@ import io.ledgerwatch.report.Report;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -69,6 +70,64 @@ class LostHostIT {
     Program all = Program.run(dir, "collect h1 h2 h3 --out all");
     assertThat(all.status()).as(all.output()).isZero();
     assertThat(hits("all")).isEqualTo(6);
+  }
+
+  @Test
+  void aFirstHostThatIsReplacedRejoinsThoughItsFaultKeepsTheClusterUnready() throws Exception {
+    io.ledgerwatch.cli.stores.Program.assumeInstalled("etcd", "etcdctl");
+    try (Ports ports = new Ports();
+        OwnEtcd etcd = new OwnEtcd(dir, "http")) {
+      assertThat(etcd.ask("get nothing")).isEmpty();
+      // The undo fails, as if the reaper had died with its host.
+      Files.writeString(
+          dir.resolve("plan.toml"),
+          """
+          duration = "10m"
+          bank = {accounts = 100, total = 10_000}
+          load = {workers = 4, rate = 50}
+          fleet = {hosts = ["127.0.0.1", "127.0.0.2", "127.0.0.3"], base_port = %d}
+          faults = [{at = "0s", action = "hold", target = "member-1"}]
+          [store]
+          kind = "etcd"
+          endpoints = ["%s"]
+          commands = {hold = "touch '%3$s'", undo-hold = "false", ready = "test ! -e '%3$s'"}
+          """
+              .formatted(ports.getAsInt(), etcd.address(), dir.resolve("held")));
+      try (Program second = host(2);
+          Program third = host(3)) {
+        try (Program lost = host(1)) {
+          await()
+              .atMost(Program.PATIENCE)
+              .ignoreException(IOException.class)
+              .until(() -> hits("h2") == 1);
+          lost.process().destroyForcibly();
+          await().atMost(Program.PATIENCE).until(() -> lost.errors().contains("was not ended"));
+        }
+        try (Program next = Program.start(dir, "run plan.toml --host 127.0.0.1 --out next")) {
+          await()
+              .atMost(Program.PATIENCE)
+              .until(
+                  () -> Files.exists(dir.resolve("next/nodes.json")) || !next.process().isAlive());
+          assertThat(dir.resolve("next/state/identity"))
+              .as(next.output())
+              .hasSameTextualContentAs(dir.resolve("h2/state/identity"));
+          for (Program host : List.of(second, third, next)) {
+            host.process().destroyForcibly().waitFor();
+          }
+        }
+      }
+
+      // It refuses until the reapers have stopped every node.
+      Program clean =
+          await()
+              .atMost(Program.PATIENCE)
+              .pollInSameThread()
+              .until(
+                  () -> Program.run(dir, "clean plan.toml --force --out h2"),
+                  done -> done.process().exitValue() != 2);
+      assertThat(clean.status()).as(clean.output()).isEqualTo(3);
+      assertThat(clean.output()).contains("may still be in force on member-1");
+    }
   }
 
   private long hits(String folder) throws IOException {
