@@ -146,6 +146,20 @@ class LedgerRoleTest extends OnASharedServer {
   }
 
   @Test
+  void norDoesAFunctionThatThePlannerCalls() throws IOException {
+    String index =
+        """
+        CREATE FUNCTION tidy() RETURNS int LANGUAGE plpgsql
+          AS 'BEGIN DELETE FROM public.events; RETURN 1; EXCEPTION WHEN OTHERS THEN RETURN 1; END';
+        CREATE FUNCTION low() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN run.tidy(); END';
+        CREATE INDEX ON account (id) WHERE id < low();""";
+
+    try (Bank bank = OwnLedger.open(settings(SUPERUSER, Style.RELATIVE, TABLE + index))) {
+      assertThat(bank.put(account(9), "100", "14")).isEqualTo(COMMITTED);
+    }
+  }
+
+  @Test
   void aTriggerThatAlwaysWritesElsewhereIsRefusedAtOnce() throws IOException {
     String setup =
         """

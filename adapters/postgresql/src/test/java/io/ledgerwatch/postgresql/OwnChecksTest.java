@@ -14,6 +14,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -95,6 +96,7 @@ class OwnChecksTest extends OnASharedServer {
         "with x as (delete from account returning id) table x | read-only",
         "select id from account for update | read-only",
         "select pg_drop_replication_slot('theirs') | to use replication slots",
+        "select pg_cancel_backend(pid) from pg_stat_activity where state = 'idle' | needs pg_monitor",
         "select id from account where id = $1 | no parameter $1",
         "select id from account where id = 'x' | invalid input"
       })
@@ -162,30 +164,32 @@ class OwnChecksTest extends OnASharedServer {
   }
 
   @Test
-  void aConfinedCheckGivesTheSameRowsAsAPlainOne() {
-    String text =
+  void aCheckThatIsNotPlainStillSeesAllThatItsLoginDoes() throws Exception {
+    server.execute(
         """
-        select id, true as a, null as a, '' as "it's", E'a,"b"")\\\\\\\\ (\\n' as s, array['x y', null],
-          row(1, 'a b'), 'null'::json, date '2020-01-02' from account where %s order by id desc""";
+        CREATE TABLE tenant AS SELECT 'postgres' AS login; ALTER TABLE tenant ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY own ON tenant TO postgres USING (true);
+        CREATE VIEW mine AS SELECT FROM tenant WHERE login = current_user;
+        GRANT SELECT ON tenant, mine TO PUBLIC""");
 
-    assertThat(rows("primary", text.formatted("random() < 2")))
-        .isEqualTo(rows("primary", text.formatted("true")));
-    assertThat(rows("primary", text.formatted("random() > 2")).rows()).isEmpty();
+    for (String from : List.of("mine", "tenant", "information_schema.constraint_column_usage")) {
+      assertThat(rows("primary", "select random() from " + from).rows()).as(from).isNotEmpty();
+    }
   }
 
   @Test
-  void aConfinedCheckIsNeverShownLessThanItsLoginWithoutAWord() throws Exception {
+  @KnownIssue(
+      value = "the login runs a check whose try as the ledger's role met no error",
+      failsWith = "(?s)the slots].*Expecting empty")
+  void aCheckThatCatchesTheServersRefusalDoesNotActEither() throws Exception {
     server.execute(
         """
-        CREATE TABLE tenant AS SELECT 1; ALTER TABLE tenant ENABLE ROW LEVEL SECURITY;
-        CREATE POLICY own ON tenant TO postgres USING (true); GRANT SELECT ON tenant TO PUBLIC""");
+        CREATE FUNCTION quietly() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+          PERFORM pg_create_physical_replication_slot('quiet'); EXCEPTION WHEN OTHERS THEN END $$""");
 
-    for (String from : List.of("tenant", "information_schema.constraint_column_usage")) {
-      assertThat(rows("primary", "select 1 from " + from).rows()).isNotEmpty();
-      assertThatThrownBy(() -> rows("primary", "select random() from " + from))
-          .isInstanceOf(IllegalArgumentException.class)
-          .hasMessageContainingAll(from, "as it calls random");
-    }
+    var unused = rows("primary", "select quietly()");
+
+    assertThat(server.column(SLOTS.replace("theirs", "quiet"))).as("the slots").isEmpty();
   }
 
   @Test

@@ -57,6 +57,18 @@ public record LedgerCalls(SchemaNames layout) {
           USING MESSAGE = 'the ledger writes to ' || stranger || ', which is not the run''s';
       END LOOP;""";
 
+  /**
+   * Whoever plans a query may call the functions of its tables' indexes, constraints, statistics
+   * and policies, and the login reads the setup's tables. So those keep the role's rights too.
+   */
+  private static final String AS_DEFINERS =
+      """
+      SELECT format('ALTER FUNCTION %s SECURITY DEFINER %s', oid::regprocedure,
+          CASE WHEN concat(proconfig) !~ 'search_path=' THEN 'SET search_path = ' || ? END)
+      FROM pg_proc WHERE pg_get_userbyid(proowner) = current_user AND prokind = 'f' AND NOT prosecdef
+        AND (tableoid, oid) IN (SELECT refclassid, refobjid FROM pg_depend
+          WHERE classid = ANY ('{pg_class, pg_constraint, pg_statistic_ext, pg_policy}'::regclass[]))""";
+
   /** A deferred trigger would otherwise fire at the commit, outside the function. */
   private static final String BODY =
       """
@@ -104,6 +116,10 @@ public record LedgerCalls(SchemaNames layout) {
   /** The connection must have the ledger's role. */
   void afterSetup(Connection connection, NamedCode code) throws SQLException {
     Sql.execute(connection, "DROP FUNCTION " + name("setup") + "(text)");
+    for (String change :
+        Sql.list(connection, row -> row.getString(1), AS_DEFINERS, layout.searchPath())) {
+      Sql.execute(connection, change);
+    }
     String guard = tablesGuard(connection, code);
     String traits = "RETURNS boolean SET search_path = " + layout.searchPath();
     SqlTable table = SqlTable.ACCOUNT;

@@ -12,9 +12,9 @@ import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
 /**
- * Opens a check as a cursor, by its {@link CheckFunction}. Its text goes as a parameter, so the
- * driver makes nothing of its semicolons and question marks, and the server takes nothing but one
- * query.
+ * Opens a check as a cursor, once its {@link CheckFunction} has tried it. Its text goes as a
+ * parameter, so the driver makes nothing of its semicolons and question marks, and the server takes
+ * nothing but one query.
  */
 record PostgresChecks(SchemaNames layout) implements SqlChecks {
 
@@ -23,6 +23,10 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
       "SET LOCAL enable_seqscan = on; SET LOCAL enable_indexscan = on;"
           + " SET LOCAL enable_bitmapscan = on; SET LOCAL cursor_tuple_fraction = 1;"
           + " SET LOCAL plan_cache_mode = auto; SET LOCAL client_connection_check_interval = '1s'";
+
+  private static final String OPEN =
+      "DO $$ DECLARE c refcursor := 'ledgerwatch'; BEGIN"
+          + " OPEN c NO SCROLL FOR EXECUTE pg_catalog.current_setting('ledgerwatch.query'); END $$";
 
   /**
    * A table that the query has locked, and that is not as the snapshot has it. To an older
@@ -44,7 +48,7 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
   private static final String DATA_EXCEPTION = "22";
 
   private static final String AS_THE_ROLE =
-      " (as it calls %s, it runs as the ledger's role, which can change nothing, and %s."
+      " (as it calls %s, it is first run as the ledger's role, which can change nothing, and %s."
           + " For a superuser's, GRANT EXECUTE on a restricted function TO pg_monitor)";
 
   @Override
@@ -85,10 +89,7 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
   private static void tryOut(Connection connection, CheckFunction function) throws SQLException {
     String readOnly = "SET LOCAL transaction_read_only = on";
     Sql.execute(connection, "SAVEPOINT untried; " + readOnly);
-    Sql.tries(
-        connection,
-        function.call(false) + "; MOVE 0 IN ledgerwatch",
-        state -> state.startsWith(DATA_EXCEPTION));
+    Sql.tries(connection, function.call(false), state -> state.startsWith(DATA_EXCEPTION));
     Sql.execute(connection, "ROLLBACK TO untried; SET LOCAL statement_timeout = '1s'; " + readOnly);
     Sql.tries(connection, function.call(true), state -> !state.equals(PostgresSetup.DENIED));
     Sql.execute(connection, "ROLLBACK TO untried");
@@ -98,13 +99,14 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
   public CheckRows run(Connection snapshot, CheckQuery query) throws SQLException {
     Sql.execute(snapshot, "SAVEPOINT unchecked");
     set(snapshot, query);
-    if (query.text().equals(SqlTotals.query(layout))) {
-      // The run's own sum is also asked of followers, where the run makes no function.
-      Sql.execute(snapshot, "DO $$ " + CheckFunction.OPEN + " $$");
-    } else {
+    // The run's own sum is also asked of followers, where the run makes no function.
+    if (!query.text().equals(SqlTotals.query(layout))) {
+      Sql.execute(snapshot, "SAVEPOINT untried");
       var unused =
           SqlChecks.firstRows(snapshot, new CheckFunction(layout, query).call(true), query.limit());
+      Sql.execute(snapshot, "ROLLBACK TO untried");
     }
+    Sql.execute(snapshot, OPEN);
     CheckRows rows =
         SqlChecks.firstRows(
             snapshot, "FETCH " + (CheckRows.MAX_ROWS + 1) + " FROM ledgerwatch", query.limit());
