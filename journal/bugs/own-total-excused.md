@@ -9,6 +9,8 @@
 
 **Fix.** With no position, a member replays only if its tokens have changed since it was last whole, or its earlier totals had positions. After a short total the copy is asked on. Once it shows a later heartbeat under the same tokens, that is saved, and no reload excuses the total. The entry no longer says that the stored rows passed their checks, as they may have been replaced unread.
 
+**A wrong first try.** It took unchanged tokens for proof, also where there were none, or the store chose the member. A model tester of the fix had a wiped member accused in both ways. Such a total now goes by the tokens of all members since the opening. With neither position nor tokens, no observer can tell an empty total from a member that is replaying, and it is asked for again.
+
 **Not chosen.** Reading the tokens right after the answer would also catch a wipe that follows at once. But a team may stop a subscription, empty its tables, and only then copy them anew. Nothing tells that from damage until the copy takes another commit.
 
-**Test.** `OwnTotalSimulationTest`: `anEmptySumWithNoPosition...`, and the strike `SHORT_LONG_BEFORE_A_REPLACEMENT`.
+**Test.** `OwnTotalSimulationTest`: `anEmptySumWithNoPosition...`, `aMemberThatReplaysItsLog...`, and the strike `SHORT_LONG_BEFORE_A_REPLACEMENT`.

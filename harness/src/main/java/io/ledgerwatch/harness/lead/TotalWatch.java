@@ -14,6 +14,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
@@ -49,6 +50,8 @@ final class TotalWatch {
 
   /** How many sums in a row must lack accounts on a follower that shows no sign of a reload. */
   private static final int SHORT_SUMS = 2;
+
+  private static final String NO_TOKENS = text(CopyState.UNKNOWN);
 
   private final Loop loop;
   private final FactKeeper keeper;
@@ -204,7 +207,7 @@ final class TotalWatch {
         placed
             ? answer.version() < keeper.facts().heartbeat().floor()
             : (last != null && answer.version() < last.version())
-                || (numbered && !tokensBefore.equals(last == null ? openingTokens : last.tokens()));
+                || (numbered && mayHaveGoneBack(tokensBefore, last));
     if (shown.floor() == 0 && (replays || sum.isOf(bank))) {
       gaveNone("its snapshot is from before the load");
       return;
@@ -225,6 +228,15 @@ final class TotalWatch {
     keeper.learn(
         OwnSums.of(name, new OwnSums.Wrong(sum, window, whenWhole(tokensBefore), false, false)));
     rest(0);
+  }
+
+  /**
+   * With no token of its life, nothing says that it has not. Where the store chooses the member, a
+   * right sum may have come from another one.
+   */
+  private boolean mayHaveGoneBack(String tokens, OwnSums.@Nullable Right last) {
+    String whole = last == null || total.copy() == null ? openingTokens : last.tokens();
+    return tokens.startsWith(NO_TOKENS) || !tokens.equals(whole);
   }
 
   /**
@@ -298,7 +310,7 @@ final class TotalWatch {
    */
   private void settleShort(OwnSums.Wrong wrong, CopyKind kind, CopyState now) {
     boolean ownHistory = kind.history() == CopyKind.History.OWN;
-    boolean unchanged = tokens(now).equals(wrong.tokens());
+    boolean unchanged = text(now).equals(wrong.tokens());
     if (unchanged && (showsReloads() || ++shortInARow >= SHORT_SUMS)) {
       file(wrong);
     } else if (ownHistory
@@ -344,12 +356,22 @@ final class TotalWatch {
 
   private CompletableFuture<String> tokens() {
     String copy = total.copy();
-    return copy == null
-        ? CompletableFuture.completedFuture("")
-        : layout.store().state(copy).thenApply(TotalWatch::tokens);
+    if (copy != null) {
+      return tokens(copy);
+    }
+    // A sum that has a position needs none, and should not wait for a member that is away.
+    OwnSums.Right last = keeper.facts().part(OwnSums.NONE).right().get(name);
+    return last != null && last.version() > 0
+        ? CompletableFuture.completedFuture(NO_TOKENS)
+        : Futures.all(layout.members().stream().map(this::tokens).toList())
+            .handle((all, failure) -> failure == null ? String.join(",", all) : NO_TOKENS);
   }
 
-  private static String tokens(CopyState state) {
+  private CompletableFuture<String> tokens(String copy) {
+    return layout.store().state(copy).thenApply(TotalWatch::text);
+  }
+
+  private static String text(CopyState state) {
     return state.life() + " " + state.history();
   }
 }

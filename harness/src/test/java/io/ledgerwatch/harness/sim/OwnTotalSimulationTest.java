@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Store;
@@ -16,9 +17,12 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Whole runs on a store that sums its accounts by itself. */
@@ -62,6 +66,16 @@ class OwnTotalSimulationTest {
         Schedules.where(
             seed -> new Odd(seed, Strike.NO_MARKER_AND_NO_POSITIONS),
             one -> !one.modes.contains(Mode.OWN_POSITIONS)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "false, false"})
+  void aMemberThatReplaysItsLogPassesThoughItsSumsHaveNoPositions(
+      boolean routed, boolean hasTokens) {
+    assertThat(
+            Schedules.requireAllHold(
+                1, Schedules.withNoMode(seed -> new Replaying(seed, routed, hasTokens))))
+        .containsKey("empty sum");
   }
 
   @Test
@@ -246,6 +260,69 @@ class OwnTotalSimulationTest {
       assertThat(asked)
           .extracting(one -> one.toCompletableFuture().isDone())
           .containsExactly(false, false);
+    }
+  }
+
+  /** A replica restarts, and its next sum is of no rows. With {@code routed}, sums name no copy. */
+  private static final class Replaying extends RunSchedule {
+    private final boolean routed;
+    private final boolean hasTokens;
+    private boolean restarted;
+
+    Replaying(long seed, boolean routed, boolean hasTokens) {
+      super(seed, false);
+      this.routed = routed;
+      this.hasTokens = hasTokens;
+      troubled = false;
+    }
+
+    @Override
+    void plan() {
+      AtomicBoolean empty = new AtomicBoolean();
+      underLoad(2000, 2100, () -> restarted = true);
+      underLoad(3000, 3100, () -> empty.set(true));
+      cluster.summing =
+          (copy, right) -> {
+            if (empty.getAndSet(false)) {
+              world.mark("empty sum");
+              return new OwnTotal.Answer(right.query(), 0, 0, BigDecimal.ZERO, null);
+            }
+            return new OwnTotal.Answer(
+                right.query(), 0, right.accounts(), right.sum(), right.marker());
+          };
+    }
+
+    @Override
+    Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public List<OwnTotal> ownTotals() {
+          return super.ownTotals().stream()
+              .filter(one -> "replica-1".equals(one.copy()))
+              .map(one -> routed ? new OwnTotal(null, one.query()) : one)
+              .toList();
+        }
+
+        @Override
+        public CompletableFuture<CopyState> state(String copy) {
+          String again = restarted && copy.equals("replica-1") ? "-again" : "";
+          return super.state(copy)
+              .thenApply(
+                  state ->
+                      hasTokens
+                          ? new CopyState(
+                              state.life() + again,
+                              state.tail(),
+                              state.history(),
+                              state.historyStart())
+                          : CopyState.UNKNOWN);
+        }
+      };
+    }
+
+    @Override
+    void judge(RunState report) {
+      requirePass(report);
     }
   }
 }
