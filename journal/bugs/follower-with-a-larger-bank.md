@@ -8,10 +8,11 @@ Rows of earlier runs were allowed for only among the receipts. The opening held 
 
 ## The fix
 
-The opening first waits until no follower has an account beyond the bank, as deletions may still be on their way. If one stays, the run ends as `opening-incomplete`, with the account and the remedy.
+At first the opening only waited for such accounts to go, and the run ended as `opening-incomplete`.
 
-Leaving those rows out of the audit would let such a run pass. It was not built: an account that a follower makes up would have to be told from them in every kind of read.
+Now it notes how many follow the bank with no gap, and their sum. `WithoutLeftAccounts` takes just those out of the follower's scans and its own total, below every check, so an account that it makes up later still shows.
+A node that has not heard of them yet refuses a scan that meets one. Rows that no bank would leave still hold the opening up.
 
 ## Test
 
-`EarlierAccountsTest`; `aFollowerMayKeepTheAccountsOfALargerBank` is expected to fail.
+`EarlierAccountsTest`, `LargerBankSimulationTest`.

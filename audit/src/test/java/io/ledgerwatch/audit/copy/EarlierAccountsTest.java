@@ -3,35 +3,40 @@ package io.ledgerwatch.audit.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CopyKind;
-import io.ledgerwatch.testing.KnownIssue;
+import java.math.BigDecimal;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class EarlierAccountsTest {
   private final Model model =
       new Model(1, 512, new CopyKind(CopyKind.History.NONE, false, false, true));
 
+  private CompletableFuture<EarlierAccounts> left() {
+    return EarlierAccounts.on(model, Model.COPY, Source.BANK);
+  }
+
   private String complaint() {
     return model.clock.await(
-        EarlierAccounts.requireNone(model.uniform(), Source.BANK)
-            .handle((none, failure) -> failure == null ? "" : failure.getMessage()));
+        left().handle((some, failure) -> failure == null ? "" : failure.getMessage()));
   }
 
   @Test
-  void anAccountBeyondTheBankIsNamedWithTheRemedyUntilItIsGone() {
+  void anAccountThatNoLargerBankLeavesAloneIsNamedWithTheRemedyUntilItIsGone() {
     assertThat(complaint()).isEmpty();
-    model.write(Source.BANK.accounts(), "1000");
-    assertThat(complaint()).contains("account 300", "empty its accounts");
-    model.rows.remove(300L);
+
+    model.write(301, "1000");
+    assertThat(complaint()).contains("account 301", "empty its accounts");
+
+    model.rows.remove(301L);
     assertThat(complaint()).isEmpty();
   }
 
   @Test
-  @KnownIssue(
-      value = "the accounts of an earlier, larger bank hold up the opening",
-      failsWith = "which an earlier run with more accounts has left there")
   void aFollowerMayKeepTheAccountsOfALargerBank() {
-    model.write(Source.BANK.accounts(), "1000");
+    model.write(300, "1000");
+    model.write(301, "7");
 
-    assertThat(complaint()).isEmpty();
+    assertThat(model.clock.await(left()))
+        .isEqualTo(new EarlierAccounts(2, BigDecimal.valueOf(1007)));
   }
 }

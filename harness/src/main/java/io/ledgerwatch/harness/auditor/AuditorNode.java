@@ -147,14 +147,15 @@ public final class AuditorNode {
         millis -> Futures.after(loop, Duration.ofMillis(millis));
     Store store =
         Copies.uniform(
-            reads.storeForTheAudit(),
+            reads.storeForTheAudit(spec.bank()),
             given.ledger(),
             spec.bank(),
             spec.slots(),
             new FactNotebook(loop, keeper),
             timer);
     time = new RunTime(loop::nanoTime);
-    tools = new Leader.Tools(store, given.ledger(), given.slowWork(), this::patienceNanos, time);
+    tools =
+        new Leader.Tools(store, plain, given.ledger(), given.slowWork(), this::patienceNanos, time);
     Map<String, Watched> watched = new HashMap<>();
     store
         .copies()

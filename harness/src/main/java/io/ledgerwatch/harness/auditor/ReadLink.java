@@ -2,16 +2,19 @@ package io.ledgerwatch.harness.auditor;
 
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.copy.EarlierSlots;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.facts.Duty;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.LeftAccounts;
 import io.ledgerwatch.harness.facts.Owed;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Tails;
@@ -67,6 +70,7 @@ final class ReadLink implements Readers.Listener {
   private CallsToWait calls;
   private long waitUntil;
   private volatile Optional<Reading> due = Optional.empty();
+  private volatile LeftAccounts left;
   private volatile boolean underLoad;
   private volatile long verifiedWindow;
   private volatile Map<String, Long> verifiedPositions = Map.of();
@@ -83,12 +87,20 @@ final class ReadLink implements Readers.Listener {
     feeds = new OpenFeeds(store, loop::nanoTime);
     calls = keeper.facts().part(CallsToWait.NONE);
     waitUntil = loop.nanoTime();
-    loop.every(PERIOD, this::readBook);
+    left = keeper.facts().part(LeftAccounts.NONE);
+    loop.every(
+        PERIOD,
+        () -> {
+          left = keeper.facts().part(LeftAccounts.NONE);
+          readBook();
+        });
   }
 
   /** Through this, the readers learn which feeds they can share. */
-  Store storeForTheAudit() {
-    return feeds;
+  Store storeForTheAudit(Bank bank) {
+    return EarlierSlots.holders(store).isEmpty()
+        ? feeds
+        : new WithoutLeftAccounts(feeds, bank, () -> left);
   }
 
   /** Starts this node's readers, on a loop that nothing else holds up. */

@@ -39,6 +39,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = Witnesses.class, name = "witnesses"),
   @JsonSubTypes.Type(value = FollowerMarks.class, name = "followers"),
   @JsonSubTypes.Type(value = RunEpochs.class, name = "epochs"),
+  @JsonSubTypes.Type(value = LeftAccounts.class, name = "left-accounts"),
   @JsonSubTypes.Type(value = Chain.class, name = "chain"),
   @JsonSubTypes.Type(value = Shown.class, name = "shown"),
   @JsonSubTypes.Type(value = Unanswered.class, name = "unanswered"),

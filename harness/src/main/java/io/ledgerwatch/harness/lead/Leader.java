@@ -60,9 +60,13 @@ public final class Leader {
    */
   private static final Duration SETTLING_IN = Duration.ofMillis(600);
 
-  /** What a leader needs from outside its loop. {@code slowWork} runs one long task at a time. */
+  /**
+   * What a leader needs from outside its loop. {@code plain} is the store as its adapter gives it,
+   * and {@code slowWork} runs one long task at a time.
+   */
   public record Tools(
       Store store,
+      Store plain,
       LedgerKeeper ledger,
       Executor slowWork,
       LongSupplier patienceNanos,

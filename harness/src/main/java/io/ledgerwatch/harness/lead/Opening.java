@@ -26,6 +26,7 @@ import io.ledgerwatch.harness.check.TalliedRead;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.HistoryCoverage;
+import io.ledgerwatch.harness.facts.LeftAccounts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.RunEpochs;
 import io.ledgerwatch.harness.log.LedgerKeeper;
@@ -65,6 +66,7 @@ final class Opening {
 
   private final ClosableLoop scope;
   private final Store store;
+  private final Store plain;
   private final LedgerKeeper ledger;
   private final Auditors auditors;
   private final FactKeeper keeper;
@@ -95,6 +97,7 @@ final class Opening {
     this.heartbeatsSent = heartbeatsSent;
     this.scope = new ClosableLoop(loop);
     this.store = tools.store();
+    plain = tools.plain();
     this.ledger = tools.ledger();
     this.auditors = auditors;
     this.keeper = keeper;
@@ -250,8 +253,9 @@ final class Opening {
     }
     persist(
         () ->
-            EarlierAccounts.requireNone(store, bank)
-                .thenCompose(none -> EarlierSlots.epochs(store)),
+            Futures.all(
+                    EarlierSlots.holders(store).stream().map(this::noteEarlierAccounts).toList())
+                .thenCompose(noted -> EarlierSlots.epochs(store)),
         taken -> {
           keeper.learn(
               Facts.of(new RunEpochs(EpochRange.avoiding(taken, shown.nonce()), !taken.isEmpty())));
@@ -262,6 +266,21 @@ final class Opening {
           }
           next.run();
         });
+  }
+
+  private CompletableFuture<Void> noteEarlierAccounts(String copy) {
+    return EarlierAccounts.on(plain, copy, bank)
+        .thenAcceptAsync(
+            left -> {
+              keeper.learn(Facts.of(new LeftAccounts(Map.of(copy, left))));
+              if (left.count() > 0) {
+                keeper.learn(
+                    Facts.excluding(
+                        "An earlier, larger bank had left accounts %d to %d on %s, so their balances were not judged."
+                            .formatted(bank.accounts(), bank.accounts() + left.count() - 1, copy)));
+              }
+            },
+            scope);
   }
 
   private void audit(Heartbeat heartbeat, Map<String, Long> positions) {
