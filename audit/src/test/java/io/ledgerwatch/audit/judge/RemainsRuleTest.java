@@ -46,6 +46,24 @@ class RemainsRuleTest {
   }
 
   @Test
+  void withNoEarlierRowsTheirWeightMustFollowFromItsSlots() {
+    assertThat(ruling(weighed(7, 7))).isEmpty();
+    assertThat(ruling(weighed(7, 8))).isEqualTo("STRAY_WRITE [a] UNPROVEN - (40,60]");
+  }
+
+  private static Exhibit weighed(long expected, long weight) {
+    return new Exhibit.Remains(
+        "a",
+        40,
+        60,
+        Mishaps.NONE,
+        null,
+        List.of(),
+        List.of(),
+        new Exhibit.Remains.Weighing(expected, weight));
+  }
+
+  @Test
   void aTransferThatItSkippedIsNamedIfItTouchesEveryWrongBalance() {
     assertThat(ruling(skipped(WRONG))).isEqualTo("MISSING_COMMIT [a] UNPROVEN 50 (40,50]");
     assertThat(only(skipped(WRONG)).remark()).doesNotContain("earlier");

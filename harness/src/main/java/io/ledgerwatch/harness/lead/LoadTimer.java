@@ -152,11 +152,7 @@ final class LoadTimer {
     // Workers go on while a leader is late to end the load. Their commits count, so their time
     // does.
     long beyond = Math.max(0, found.loadMillis() - dueMillis());
-    long overrun =
-        recent
-            .effort()
-            .commits()
-            .millisWithin(clock.elapsedMillis() - beyond, clock.elapsedMillis());
+    long overrun = recent.effort().commits().millisFrom(clock.elapsedMillis() - beyond);
     keeper.learn(
         Facts.of(
             Phase.LOAD,

@@ -101,11 +101,13 @@ public record Spans(@JsonValue List<Span> all) {
     return all.isEmpty() ? 0 : last().to;
   }
 
-  /** For how long events kept happening between two moments. */
-  public long millisWithin(long from, long to) {
+  /** The time from the first event at or after a moment to the last of all. */
+  public long millisFrom(long moment) {
     return all.stream()
-        .mapToLong(span -> Math.max(0, Math.min(to, span.to) - Math.max(from, span.from)))
-        .sum();
+        .filter(span -> span.to >= moment)
+        .mapToLong(span -> Math.max(0, lastBegun() - Math.max(moment, span.from)))
+        .findFirst()
+        .orElse(0);
   }
 
   /** The gaps between the spans, in order. */

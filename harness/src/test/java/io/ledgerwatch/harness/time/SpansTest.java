@@ -41,4 +41,16 @@ class SpansTest {
   private static long delay(Random random) {
     return random.nextInt(4) == 0 ? 100L * random.nextInt(150) : 0;
   }
+
+  @Test
+  void theTimeFromAMomentHasLaterGapsInItAndNotOneThatWasOpenThen() {
+    Spans commits =
+        new Spans(
+            List.of(
+                new Spans.Span(0, 1000), new Spans.Span(3000, 3200), new Spans.Span(4000, 4500)));
+
+    assertThat(commits.millisFrom(800)).isEqualTo(3700);
+    assertThat(commits.millisFrom(2000)).isEqualTo(1500);
+    assertThat(commits.millisFrom(5000)).isZero();
+  }
 }
