@@ -8,6 +8,7 @@ import io.ledgerwatch.cli.fault.Dues;
 import io.ledgerwatch.cli.fault.Leftovers;
 import io.ledgerwatch.cli.fault.ReadyCommand;
 import io.ledgerwatch.cli.fleet.Attempts;
+import io.ledgerwatch.cli.node.Identity;
 import io.ledgerwatch.cli.node.Survivors;
 import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.Node;
@@ -228,7 +229,10 @@ public final class Launcher {
   /** Adds what the launchers owe to the objections, and writes down this one's last word. */
   private void account(
       DeedBook deeds, Deployment deployment, List<Reason> objections, Interrupt interrupt) {
-    objections.forEach(deeds::object);
+    // A cluster that was unready before any run is nothing against the run of a later start.
+    objections.stream()
+        .filter(reason -> reason.code() != ReasonCode.NOT_READY || isInARun(deployment))
+        .forEach(deeds::object);
     DeedExchange.report(deeds, reporter());
     Dues dues = new Dues(plan, deployment.folder().root(), deeds.known());
     Predicate<String> own =
@@ -345,9 +349,14 @@ public final class Launcher {
     return objections;
   }
 
+  private static boolean isInARun(Deployment deployment) {
+    return Identity.read(deployment.folder()).isPresent();
+  }
+
   private Optional<Reason> awaitReady(Deployment deployment, Interrupt interrupt) {
     return ReadyCommand.of(plan, deployment.folder())
-        .filter(any -> deployment.site().first() && !deployment.rejoined())
+        .filter(
+            any -> deployment.site().first() && !(deployment.rejoined() && isInARun(deployment)))
         .flatMap(ready -> ready.await(interrupt::happened, deployment::isRunUnderWay));
   }
 

@@ -386,10 +386,14 @@ final class Watch {
     } else if (saving.isDone() && saves.due()) {
       saving = CompletableFuture.runAsync(save);
     }
+    boolean led = state().filter(last -> polled.elapsedMillis() > last.elapsedMillis()).isPresent();
     know(latest);
     exchange.hear(latest);
     tookPart |= polled.loadStartedAt() != null && polled.ending() == null;
-    if (polled.loadStartedAt() != null && (faultClock.isSet() || polled.reachesStore())) {
+    // A fault that only this host can end may be what keeps the store out of reach.
+    boolean owesAnEnd = led && site.first() && !book.known().inForce().isEmpty();
+    if (polled.loadStartedAt() != null
+        && (faultClock.isSet() || polled.reachesStore() || owesAnEnd)) {
       boolean joins = !faultClock.isSet() && site.host() != null && !ended();
       long millis = polled.elapsedMillis();
       faultClock.hear(millis, latest.saved().facts().clock().deadMillis());

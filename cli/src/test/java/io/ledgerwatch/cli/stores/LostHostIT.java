@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -73,26 +74,29 @@ class LostHostIT {
   }
 
   @Test
-  void aFirstHostThatIsReplacedRejoinsThoughItsFaultKeepsTheClusterUnready() throws Exception {
+  void aFirstHostThatIsReplacedEndsTheFaultThatKeepsTheStoreDown() throws Exception {
     io.ledgerwatch.cli.stores.Program.assumeInstalled("etcd", "etcdctl");
     try (Ports ports = new Ports();
         OwnEtcd etcd = new OwnEtcd(dir, "http")) {
       assertThat(etcd.ask("get nothing")).isEmpty();
-      // The undo fails, as if the reaper had died with its host.
+      // Only the new host's undo works, as if the reaper had died with the old one.
       Files.writeString(
           dir.resolve("plan.toml"),
           """
           duration = "10m"
           bank = {accounts = 100, total = 10_000}
           load = {workers = 4, rate = 50}
+          pass = {max_pause = "10m"}
           fleet = {hosts = ["127.0.0.1", "127.0.0.2", "127.0.0.3"], base_port = %d}
-          faults = [{at = "0s", action = "hold", target = "member-1"}]
+          faults = [{at = "0s", action = "hold", target = "member-1", for = "40s"}]
           [store]
           kind = "etcd"
           endpoints = ["%s"]
-          commands = {hold = "touch '%3$s'", undo-hold = "false", ready = "test ! -e '%3$s'"}
+          commands.hold = "touch '%3$s/held'; kill -STOP %4$d"
+          commands.undo-hold = "test -e '%3$s/next' && kill -CONT %4$d && rm -f '%3$s/held'"
+          commands.ready = "test ! -e '%3$s/held'"
           """
-              .formatted(ports.getAsInt(), etcd.address(), dir.resolve("held")));
+              .formatted(ports.getAsInt(), etcd.address(), dir, etcd.pid()));
       try (Program second = host(2);
           Program third = host(3)) {
         try (Program lost = host(1)) {
@@ -103,30 +107,60 @@ class LostHostIT {
           lost.process().destroyForcibly();
           await().atMost(Program.PATIENCE).until(() -> lost.errors().contains("was not ended"));
         }
+        FileUtils.copyDirectory(
+            dir.resolve("h2/state").toFile(),
+            dir.resolve("told/state").toFile(),
+            file -> file.getName().matches("plan.toml|deeds.*"));
         try (Program next = Program.start(dir, "run plan.toml --host 127.0.0.1 --out next")) {
           await()
               .atMost(Program.PATIENCE)
-              .until(
-                  () -> Files.exists(dir.resolve("next/nodes.json")) || !next.process().isAlive());
-          assertThat(dir.resolve("next/state/identity"))
-              .as(next.output())
-              .hasSameTextualContentAs(dir.resolve("h2/state/identity"));
+              .until(() -> Files.notExists(dir.resolve("held")) || !next.process().isAlive());
+          assertThat(dir.resolve("held")).as(next.output() + next.errors()).doesNotExist();
           for (Program host : List.of(second, third, next)) {
             host.process().destroyForcibly().waitFor();
           }
         }
       }
 
-      // It refuses until the reapers have stopped every node.
+      // A folder that has heard only of the fault's start. Clean refuses while any node is left.
       Program clean =
           await()
               .atMost(Program.PATIENCE)
               .pollInSameThread()
               .until(
-                  () -> Program.run(dir, "clean plan.toml --force --out h2"),
+                  () -> Program.run(dir, "clean plan.toml --force --out told"),
                   done -> done.process().exitValue() != 2);
       assertThat(clean.status()).as(clean.output()).isEqualTo(3);
       assertThat(clean.output()).contains("may still be in force on member-1");
+    }
+  }
+
+  @Test
+  void aHostThatGaveUpOnAnUnreadyClusterAsksAgainAtItsNextStart() throws Exception {
+    io.ledgerwatch.cli.stores.Program.assumeInstalled("etcd", "etcdctl");
+    try (Ports ports = new Ports();
+        OwnEtcd etcd = new OwnEtcd(dir, "http")) {
+      assertThat(etcd.ask("get nothing")).isEmpty();
+      Files.writeString(
+          dir.resolve("plan.toml"),
+          """
+          duration = "2s"
+          bank = {accounts = 100, total = 10_000}
+          load = {workers = 4, rate = 50}
+          pass = {min_load = 0}
+          fleet = {hosts = ["127.0.0.1"], base_port = %d}
+          store = {kind = "etcd", endpoints = ["%s"], commands = {ready = "test -e '%s' || exit 127"}}
+          """
+              .formatted(ports.getAsInt(), etcd.address(), dir.resolve("well")));
+
+      for (int status : List.of(3, 3, 0)) {
+        if (status == 0) {
+          Files.createFile(dir.resolve("well"));
+        }
+        try (Program start = host(1)) {
+          assertThat(start.status()).as(start.output()).isEqualTo(status);
+        }
+      }
     }
   }
 
