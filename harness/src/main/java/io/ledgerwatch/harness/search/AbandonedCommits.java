@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,7 +129,7 @@ final class AbandonedCommits {
             .filter(one -> one.outcome() == Outcome.COMMITTED && isDue.test(TransferId.of(one)))
             .toList();
     records.stream()
-        .filter(one -> one.outcome() == Outcome.ABORTED)
+        .filter(one -> one.outcome() == Outcome.ABORTED && !one.wasFenced())
         .map(TransferId::of)
         .forEach(placed::remove);
     Ledger.Loss counted = found.totals();
@@ -141,10 +142,10 @@ final class AbandonedCommits {
     Ledger.Loss totals =
         new Ledger.Loss(
             counted.transfers(), counted.amount(), counted.first(), highest, counted.exact());
-    return lost.stream()
+    return Stream.concat(lost.stream(), records.stream().filter(Transfer::wasFenced))
         .filter(one -> position.applyAsLong(one) == lowest)
         .findFirst()
-        .map(one -> new Found(one, lowest, true, totals));
+        .map(one -> found.with(totals).at(new LastCommits.Placed(one, lowest), true));
   }
 
   private CompletableFuture<List<Transfer>> records(List<TransferId> ids) {

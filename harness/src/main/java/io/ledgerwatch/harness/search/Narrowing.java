@@ -26,15 +26,19 @@ import java.util.stream.IntStream;
  * The versions of a failed window whose rows a search needs. A slice in which every copy has the
  * same tally, and in which that passes the commit check, is left out. What a search can still need
  * from such a slice is the transfer before a wrong one, and another receipt of the same transfer.
+ * If the wrong slices are more than the leader has room for, the earliest are taken.
  *
- * @param pieces one copy's, which speaks for all in the slices that are left out
+ * @param speakers the pieces of the copies that speak for all in the slices that are left out
  * @param withTransfers a bit for each slice in which all copies are alike and show a transfer
  */
-record Narrowing(Versions versions, List<Piece> pieces, long withTransfers) {
+record Narrowing(Versions versions, List<List<Piece>> speakers, long withTransfers) {
   static final Narrowing NONE = new Narrowing(Versions.ALL, List.of(), 0);
 
   /** A window with no more transfers than this is quicker to fetch than to narrow. */
   static final long WHOLE_TRANSFERS = 20_000;
+
+  /** At most what one transfer's changes take of an answer. */
+  private static final long TRANSFER_BYTES = 128;
 
   private static final Duration LIMIT = Duration.ofSeconds(2);
 
@@ -51,14 +55,16 @@ record Narrowing(Versions versions, List<Piece> pieces, long withTransfers) {
             .flatMap(reading -> reading.pieces().stream())
             .map(piece -> List.of(piece.after(), piece.through()))
             .collect(Collectors.toSet());
+    long room = auditors.room().answerBytes() / TRANSFER_BYTES;
     if (spans.size() != 1
         || readings.values().stream().anyMatch(TalliedRead::isGap)
         || !readings.keySet().stream().allMatch(auditors.layout()::isNumbered)
         || distinct.keySet().stream()
-            .allMatch(total -> total.transfers().count() <= WHOLE_TRANSFERS)) {
+            .allMatch(total -> total.transfers().count() <= Math.min(room, WHOLE_TRANSFERS))) {
       return CompletableFuture.completedFuture(NONE);
     }
-    List<Piece> first = distinct.values().iterator().next().pieces();
+    List<List<Piece>> pieces = distinct.values().stream().map(TalliedRead::pieces).toList();
+    List<Piece> first = pieces.get(0);
     Versions cut = Versions.cut(first.get(0).after(), first.get(0).through());
     return auditors
         .patience()
@@ -69,11 +75,18 @@ record Narrowing(Versions versions, List<Piece> pieces, long withTransfers) {
                 distinct.values().stream()
                     .map(reading -> auditors.slices(reading.pieces(), cut))
                     .toList()))
-        .thenApply(slices -> slices.map(each -> of(cut, first, each)).orElse(NONE));
+        .thenApply(slices -> slices.map(each -> of(cut, pieces, each, room)).orElse(NONE));
   }
 
-  /** Takes the slices of each distinct reading. The last version has the heartbeat. */
-  static Narrowing of(Versions cut, List<Piece> pieces, List<List<PieceTally>> readings) {
+  /**
+   * Takes the pieces and the slices of each distinct reading. The last version has the heartbeat.
+   *
+   * @param room in transfers. Half of it is left for the slices that the wrong ones need
+   */
+  static Narrowing of(
+      Versions cut, List<List<Piece>> pieces, List<List<PieceTally>> readings, long room) {
+    long wrongTransfers = 0;
+    boolean allFit = true;
     List<Integer> wrong = new ArrayList<>();
     long withTransfers = 0;
     for (int i = 0; i < Versions.SLICES; i++) {
@@ -81,23 +94,35 @@ record Narrowing(Versions versions, List<Piece> pieces, long withTransfers) {
       PieceTally one = readings.get(0).get(slice);
       if (!one.commitsMatchReceipts()
           || readings.stream().anyMatch(other -> !other.get(slice).equals(one))) {
-        wrong.add(slice);
+        wrongTransfers +=
+            readings.stream().mapToLong(its -> its.get(slice).transfers().count()).max().orElse(0);
+        allFit &= wrong.isEmpty() || wrongTransfers <= room / 2;
+        if (allFit) {
+          wrong.add(slice);
+        }
       } else if (one.transfers().count() > 0) {
         withTransfers |= 1L << slice;
       }
     }
-    return new Narrowing(cut.with(cut.slice(pieces.get(0).through())), pieces, withTransfers)
+    return new Narrowing(
+            cut.with(cut.slice(pieces.get(0).get(0).through())),
+            allFit ? pieces.subList(0, 1) : pieces,
+            withTransfers)
         .with(wrong);
   }
 
   /** Adds every slice in which the receipt of one of some transfers was written. */
   CompletableFuture<Narrowing> withReceiptsOf(Auditors auditors, List<TransferId> ids, int slots) {
-    return Futures.all(ids.stream().map(id -> writesOf(auditors, id, slots)).toList())
+    return Futures.all(
+            speakers.stream()
+                .flatMap(pieces -> ids.stream().map(id -> writesOf(auditors, pieces, id, slots)))
+                .toList())
         .thenApply(answers -> with(Capture.join(answers), ids));
   }
 
   /** A receipt that is not in its own slot may be in any other of its stream. */
-  private CompletableFuture<Capture> writesOf(Auditors auditors, TransferId id, int slots) {
+  private static CompletableFuture<Capture> writesOf(
+      Auditors auditors, List<Piece> pieces, TransferId id, int slots) {
     return auditors
         .captured(pieces, KeyRange.single(Streams.slotKey(id.stream(), id.sequence(), slots)))
         .thenCompose(
@@ -131,6 +156,6 @@ record Narrowing(Versions versions, List<Piece> pieces, long withTransfers) {
               ? more.with(slice)
               : more.with(slice).with(Long.SIZE - 1 - Long.numberOfLeadingZeros(earlier));
     }
-    return new Narrowing(more, pieces, withTransfers);
+    return new Narrowing(more, speakers, withTransfers);
   }
 }

@@ -57,8 +57,9 @@ class NarrowingTest {
       Narrowing first =
           Narrowing.of(
               cut,
-              List.of(Piece.history("a", KeyRange.ALL, 0, COMMITS)),
-              copies.stream().map(copy -> Tallier.slices(BANK, copy, cut)).toList());
+              List.of(List.of(Piece.history("a", KeyRange.ALL, 0, COMMITS))),
+              copies.stream().map(copy -> Tallier.slices(BANK, copy, cut)).toList(),
+              Long.MAX_VALUE);
       Versions versions =
           first
               .with(copies.get(0), search(copies, first.versions(), suspects).involved())

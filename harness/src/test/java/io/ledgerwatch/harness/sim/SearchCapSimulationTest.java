@@ -2,8 +2,10 @@ package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.harness.capture.AuditorRoom;
 import io.ledgerwatch.harness.sim.store.Bug;
+import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
 import io.ledgerwatch.testing.KnownIssue;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** A commit is torn, and the lead auditor has room for only so much of the history around it. */
@@ -12,21 +14,31 @@ class SearchCapSimulationTest {
 
   @Test
   void theCommitIsNamedIfThatHistoryFits() {
-    play(ANY);
+    play(ANY, 1);
+  }
+
+  @Test
+  void andIfOnlyAFewCommitsFit() {
+    play(200, 1);
+  }
+
+  @Test
+  void theFirstIsNamedIfMoreAreTornThanFit() {
+    play(300, 40);
   }
 
   @Test
   @KnownIssue(
-      value = "a search gives up on history that does not fit in one answer",
+      value = "a window is cut into slices only where all copies have the same positions",
       failsWith = "no entry for TORN_COMMIT.*FAIL.*: commit null")
-  void andIfOnlyAFewCommitsFit() {
-    play(200);
+  void alsoIfEachCopyHasItsOwnPositions() {
+    play(200, 1, Mode.OWN_POSITIONS);
   }
 
-  private static void play(long answerBytes) {
+  private static void play(long answerBytes, int strikes, Mode... modes) {
     Schedules.requireAllHold(
         2,
-        Schedules.withNoMode(
+        Schedules.where(
             seed ->
                 new BugSchedule(seed) {
                   @Override
@@ -34,8 +46,9 @@ class SearchCapSimulationTest {
                     troubled = false;
                     reading = false;
                     room = new AuditorRoom(ANY, ANY, answerBytes, ANY, ANY, ANY);
-                    underLoad(2000, 3000, () -> arm(new Plant(Bug.TORN_COMMIT, null, 1)));
+                    underLoad(2000, 3000, () -> arm(new Plant(Bug.TORN_COMMIT, null, strikes)));
                   }
-                }));
+                },
+            drawn -> drawn.modes.equals(Set.of(modes))));
   }
 }
