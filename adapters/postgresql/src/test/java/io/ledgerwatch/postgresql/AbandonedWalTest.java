@@ -11,11 +11,15 @@ import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.LogFolder;
 import io.ledgerwatch.postgresql.Bank.Change;
 import io.ledgerwatch.sql.Sql;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +55,10 @@ class AbandonedWalTest {
       soon().until(() -> "21".equals(bank.now("primary", 2)));
 
       assertThat(abandoned(bank, start)).isEqualTo(lost);
+
+      changeTheTimeOf(start, cluster.data(0).resolveSibling("abandoned-wal"));
+
+      assertThat(abandoned(bank, start)).as("from another cluster's files").isEmpty();
     }
   }
 
@@ -74,6 +82,24 @@ class AbandonedWalTest {
         }
       }
     }
+  }
+
+  /** Makes a commit record one that another cluster could have written at the same LSN. */
+  private static void changeTheTimeOf(long lsn, Path wal) throws IOException {
+    Path segment = wal.resolve("%08X%016X".formatted(2, lsn >>> 24));
+    byte[] bytes = Files.readAllBytes(segment);
+    // The places of the record's bytes, which the header of a page may interrupt.
+    int[] at =
+        IntStream.iterate((int) lsn & 0xFFFFFF, place -> place + 1)
+            .filter(place -> place % 8192 >= 24)
+            .limit(255)
+            .toArray();
+    bytes[at[26]]++;
+    CRC32C crc = new CRC32C();
+    IntStream.concat(IntStream.range(24, bytes[at[0]] & 0xFF), IntStream.range(0, 20))
+        .forEach(i -> crc.update(bytes[at[i]]));
+    IntStream.range(0, 4).forEach(i -> bytes[at[20 + i]] = (byte) (crc.getValue() >>> (8 * i)));
+    Files.write(segment, bytes);
   }
 
   /** Gives the version of a commit that every member has. */

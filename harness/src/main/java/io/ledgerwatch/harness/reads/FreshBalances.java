@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.reads;
 
-import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Rows;
@@ -15,7 +14,10 @@ import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -40,6 +42,7 @@ final class FreshBalances {
 
   private final Loop loop;
   private final CopyCalls member;
+  private final List<String> members;
   private final SuspicionBook book;
   private final Intents intents;
   private final long ownGapNanos;
@@ -50,6 +53,7 @@ final class FreshBalances {
     this.loop = loop;
     this.book = book;
     member = new CopyCalls(store, store.copies().get(0));
+    members = store.copies().stream().filter(copy -> !store.kind(copy).downstream()).toList();
     intents = new Intents(spec.bank());
     ownGapNanos = GAP_NANOS * spec.workerNodes().size();
     dueAt = loop.nanoTime();
@@ -90,10 +94,10 @@ final class FreshBalances {
     return book.latest();
   }
 
-  /** A failover may take a transfer out of history, and only the tail token tells of one. */
+  /** A failover may take a transfer out of history, and only the tail tokens tell of one. */
   private boolean canJudge(SuspicionBook.Moment before) {
     Store store = member.store();
-    return !tail(before).isEmpty()
+    return members.stream().noneMatch(one -> before.tails().getOrDefault(one, "").isEmpty())
         && store.history().isPresent()
         && store.promises().contains(Promise.FRESH_READS);
   }
@@ -146,13 +150,11 @@ final class FreshBalances {
       SuspicionBook.Moment before, Row read, ReadDoubt.@Nullable Slot receipt, Heartbeat now) {
     Heartbeat since = new Heartbeat(0, 0, before.verified());
     ReadDoubt doubt = new ReadDoubt(WrongReads.one(null, read), since, now, receipt, true);
-    Question question =
-        new Question.NextHeartbeat(doubt, now.ordinal() + BalanceChanges.HEARTBEATS_AHEAD);
-    CopyState state = new CopyState("", tail(before), "", 0);
-    lastRaised = book.raise(null, new Question.UnlessRestarted(state, question)).name();
-  }
-
-  private String tail(SuspicionBook.Moment moment) {
-    return moment.tails().getOrDefault(member.copy(), "");
+    long afterTheRead = now.ordinal() + BalanceChanges.HEARTBEATS_AHEAD;
+    Question question = new Question.NextHeartbeat(doubt, afterTheRead);
+    Map<String, String> tails = new TreeMap<>(before.tails());
+    tails.keySet().retainAll(members);
+    lastRaised =
+        book.raise(null, new Question.UnlessAnyWentBack(tails, afterTheRead, question)).name();
   }
 }

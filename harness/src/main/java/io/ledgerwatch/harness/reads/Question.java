@@ -12,7 +12,9 @@ import io.ledgerwatch.harness.reads.Answer.Contradicted;
 import io.ledgerwatch.harness.reads.Answer.ForTheAudit;
 import io.ledgerwatch.harness.reads.Answer.Plain;
 import io.ledgerwatch.harness.reads.Answer.StillWrong;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -33,6 +35,7 @@ public sealed interface Question extends Suspicion.OfARead
         Question.NextHeartbeat,
         Question.Unanswerable,
         Question.UnlessRestarted,
+        Question.UnlessAnyWentBack,
         Question.UnlessCrashed {
   /** A future that fails means "ask again". */
   CompletableFuture<Answer> ask(CopyCalls copy);
@@ -219,6 +222,48 @@ public sealed interface Question extends Suspicion.OfARead
     private boolean isSame(CopyState now) {
       return (before.life().isEmpty() || now.life().equals(before.life()))
           && now.tail().equals(before.tail());
+    }
+  }
+
+  /**
+   * Any member may have given the read, from commits that a failover then took back. One that was
+   * deposed learns of that late, so its tail counts only once it shows a later heartbeat.
+   *
+   * @param tails each member's token from before the read
+   * @param ordinal of a heartbeat that was written after the read
+   */
+  record UnlessAnyWentBack(Map<String, String> tails, long ordinal, Question question)
+      implements Question {
+    @Override
+    public Row read() {
+      return question.read();
+    }
+
+    @Override
+    public CompletableFuture<Answer> ask(CopyCalls copy) {
+      CompletableFuture<Answer> answer = question.ask(copy);
+      for (String name : new TreeSet<>(tails.keySet())) {
+        answer = answer.thenCompose(soFar -> ask(new CopyCalls(copy.store(), name), soFar));
+      }
+      return answer;
+    }
+
+    private CompletableFuture<Answer> ask(CopyCalls member, Answer soFar) {
+      if (soFar.clears()) {
+        return CompletableFuture.completedFuture(soFar);
+      }
+      return member
+          .heartbeat()
+          .<Answer>thenApply(shown -> shown.ordinal() < ordinal ? Plain.NONE_YET : soFar)
+          .thenCompose(
+              answer ->
+                  member
+                      .state()
+                      .thenApply(
+                          now ->
+                              now.tail().equals(tails.get(member.copy()))
+                                  ? answer
+                                  : Plain.EXCUSED));
     }
   }
 

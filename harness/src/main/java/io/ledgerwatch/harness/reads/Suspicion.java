@@ -33,6 +33,7 @@ public record Suspicion(
     @JsonSubTypes.Type(value = Question.Unanswerable.class, name = "unanswerable"),
     @JsonSubTypes.Type(value = Question.UnlessRestarted.class, name = "unless-restarted"),
     @JsonSubTypes.Type(value = Question.UnlessCrashed.class, name = "unless-crashed"),
+    @JsonSubTypes.Type(value = Question.UnlessAnyWentBack.class, name = "unless-any-went-back"),
     @JsonSubTypes.Type(value = ReadDoubt.class, name = "doubt"),
     @JsonSubTypes.Type(value = Proven.class, name = "proven"),
     @JsonSubTypes.Type(value = Lasting.class, name = "lasting"),

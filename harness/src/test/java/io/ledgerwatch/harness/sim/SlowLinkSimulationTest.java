@@ -34,6 +34,45 @@ class SlowLinkSimulationTest {
   }
 
   @Test
+  @KnownIssue(
+      value = "workers take a log that is 1.6 s away for one with no quorum",
+      failsWith = "the load is not over")
+  void andItsLoadEndsIfEveryLinkIsSlow() {
+    Schedules.requireAllHold(
+        1,
+        Schedules.withNoMode(
+            seed ->
+                new RunSchedule(seed, false, SlowLinks::nodes) {
+                  @Override
+                  void plan() {
+                    troubled = false;
+                    reading = false;
+                    new SimLauncher(this);
+                    underLoad(1000, 1100, this::strike);
+                  }
+
+                  private void strike() {
+                    Specs.nodes(spec).forEach(node -> world.slow(node, 800 * World.MILLISECOND));
+                    world.after(
+                        Specs.LOAD.multipliedBy(5).toNanos(),
+                        () -> {
+                          RunState state = states().get(0);
+                          require(
+                              state.phase() != RunState.Phase.LOAD,
+                              Broken.Invariant.SETTLES,
+                              "the load is not over",
+                              state);
+                        });
+                  }
+
+                  @Override
+                  void judge(RunState report) {
+                    requirePass(report);
+                  }
+                }));
+  }
+
+  @Test
   void aBugIsOneExactEntry() {
     List<Bug> bugs =
         List.of(Bug.LOST_ACKED_COMMIT, Bug.TORN_COMMIT, Bug.SKIPPED_ENTRY, Bug.BIT_ROT);

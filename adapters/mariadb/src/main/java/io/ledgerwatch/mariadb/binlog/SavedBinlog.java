@@ -1,12 +1,16 @@
 package io.ledgerwatch.mariadb.binlog;
 
+import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.sql.Connections;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** Reads a binlog from its files, with no server. */
@@ -17,6 +21,17 @@ public final class SavedBinlog {
   private static final byte[] MAGIC = {(byte) 0xFE, 'b', 'i', 'n'};
 
   private SavedBinlog() {}
+
+  /**
+   * A reader for one file. It takes the columns to be in the order that a live member has now,
+   * since no server can list this file's alterations.
+   */
+  public static CommitReader reader(Database database, Connections live, CommitOrder order) {
+    List<String> files = live.call(Binlog::files);
+    CommitReader.Place now = new CommitReader.Place(files.get(files.size() - 1), Long.MAX_VALUE);
+    Function<CommitReader.Place, CommitEvents> gatherers = CommitEvents.forOneFeed(database, live);
+    return new CommitReader(inTheFile -> gatherers.apply(now), order, CommitReader.Prepares.NONE);
+  }
 
   /**
    * Passes on a file's commits up to its end, or fails at the first event that cannot be read. A

@@ -9,15 +9,18 @@ import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.mariadb.binlog.CommitReader;
 import io.ledgerwatch.mariadb.binlog.Gtid;
 import io.ledgerwatch.mariadb.binlog.SavedBinlog;
+import io.ledgerwatch.mariadb.replica.AbandonedOrder.LiveHeartbeat;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.sql.Connections;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 
 /**
@@ -26,6 +29,7 @@ import java.util.function.Consumer;
  */
 public final class AbandonedBinlogs {
   private static final Duration LIMIT = Duration.ofSeconds(2);
+  private static final long HEARTBEAT = Keys.of(Keys.MARKERS, 0);
   private static final long MOST_BETWEEN_HEARTBEATS = 20_000;
 
   private final KeyRange range;
@@ -33,8 +37,8 @@ public final class AbandonedBinlogs {
   private final Consumer<Changes> pages;
   private final Reigns reigns;
 
-  /** The counts of the heartbeats that the members have now. The lowest has no errant commit. */
-  private final Map<Gtid, Long> liveCounts = new HashMap<>();
+  /** The heartbeats that the members have now. The lowest count has no errant commit. */
+  private final Map<Gtid, LiveHeartbeat> heartbeats = new HashMap<>();
 
   /** The first three are those of {@link io.ledgerwatch.api.AbandonedLogs#changes}. */
   public AbandonedBinlogs(KeyRange range, long after, Consumer<Changes> pages, Reigns reigns) {
@@ -71,11 +75,11 @@ public final class AbandonedBinlogs {
   private void readFiles(MariaServer live, Database database) {
     try (Connections connections = live.connections(LIMIT)) {
       for (List<Path> files : LogFolder.logs(live.options().all(), SavedBinlog.FILE_NAME)) {
-        AbandonedOrder order = new AbandonedOrder(liveCounts, reigns);
+        AbandonedOrder order = new AbandonedOrder(heartbeats, reigns);
         for (Path file : files) {
           try {
             SavedBinlog.read(
-                file, CommitReader.of(live, connections, database, order), this::takeSaved);
+                file, SavedBinlog.reader(database, connections, order), this::takeSaved);
           } catch (IOException | StoreException unreadable) {
             order.lostTrack();
           }
@@ -89,10 +93,19 @@ public final class AbandonedBinlogs {
     for (int i = 0; i < all.size(); i++) {
       long key = all.keys().get(i);
       long position = all.versions().get(i);
-      if (Keys.table(key) == Keys.MARKERS) {
+      if (key == HEARTBEAT) {
+        LiveHeartbeat beat =
+            new LiveHeartbeat(
+                Reign.count(position),
+                new CommitReader.Change(key, all.before().get(i), all.after().get(i)));
         reigns
             .at(position)
-            .ifPresent(gtid -> liveCounts.merge(gtid, Reign.count(position), Math::min));
+            .ifPresent(
+                gtid ->
+                    heartbeats.merge(
+                        gtid,
+                        beat,
+                        BinaryOperator.minBy(Comparator.comparingLong(LiveHeartbeat::count))));
       }
       if (range.contains(key)) {
         page.add(all, i);

@@ -2,6 +2,7 @@ package io.ledgerwatch.mariadb.replica;
 
 import io.ledgerwatch.mariadb.binlog.CommitEvents;
 import io.ledgerwatch.mariadb.binlog.CommitOrder;
+import io.ledgerwatch.mariadb.binlog.CommitReader;
 import io.ledgerwatch.mariadb.binlog.CommitReader.Commit;
 import io.ledgerwatch.mariadb.binlog.Gtid;
 import java.util.HashMap;
@@ -10,13 +11,16 @@ import java.util.Map;
 
 /**
  * Counts the commits of a former source's saved binlog. Its files need not list what that member
- * got with a clone, so the count is taken from a commit that a live member has too, and goes on
+ * got with a clone, so the count is taken from a heartbeat that a live member has too, and goes on
  * from there. Commits before the first such one are passed over.
  */
 final class AbandonedOrder implements CommitOrder {
   private static final long UNKNOWN = -1;
 
-  private final Map<Gtid, Long> liveCounts;
+  /** A heartbeat that a member has now, and its count there. */
+  record LiveHeartbeat(long count, CommitReader.Change change) {}
+
+  private final Map<Gtid, LiveHeartbeat> live;
   private final Reigns reigns;
 
   /** By origin, the last commit that was counted. */
@@ -24,9 +28,9 @@ final class AbandonedOrder implements CommitOrder {
 
   private long count = UNKNOWN;
 
-  AbandonedOrder(Map<Gtid, Long> liveCounts, Reigns reigns) {
+  AbandonedOrder(Map<Gtid, LiveHeartbeat> live, Reigns reigns) {
     this.reigns = reigns;
-    this.liveCounts = liveCounts;
+    this.live = live;
   }
 
   @Override
@@ -48,12 +52,20 @@ final class AbandonedOrder implements CommitOrder {
     if (before != null && !before.equals(gtid.previous())) {
       lostTrack(); // A file between the two may not have been saved.
     }
-    count = liveCounts.getOrDefault(gtid, count == UNKNOWN ? UNKNOWN : count + 1);
-    return count != UNKNOWN;
+    count = count == UNKNOWN ? UNKNOWN : count + 1;
+    return count != UNKNOWN || live.containsKey(gtid);
   }
 
   @Override
   public List<Commit> ends(Gtid gtid, CommitEvents events) {
+    LiveHeartbeat beat = live.get(gtid);
+    if (beat != null) {
+      // A MariaDB cluster that is built again uses the same GTIDs, but never the same heartbeat.
+      count = !events.lacksRows() && events.changes().contains(beat.change) ? beat.count : UNKNOWN;
+    }
+    if (count == UNKNOWN) {
+      return List.of();
+    }
     Reign reign = Reign.of(gtid, count);
     reigns.note(reign);
     return events.lacksRows()

@@ -1,9 +1,11 @@
 package io.ledgerwatch.mariadb.cluster;
 
 import static io.ledgerwatch.mariadb.cluster.TendedCluster.await;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ledgerwatch.api.AbandonedLogs;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Store;
@@ -17,6 +19,7 @@ import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -191,15 +195,23 @@ class FailoverTest {
       cluster.awaitWell();
 
       List<Long> found = new ArrayList<>();
-      store
-          .abandonedLogs()
-          .orElseThrow()
-          .changes(KeyRange.single(1), start, versionsInto(found))
-          .join();
+      AbandonedLogs logs = store.abandonedLogs().orElseThrow();
+      logs.changes(KeyRange.single(1), start, versionsInto(found)).join();
 
       assertThat(cluster.folder(old).resolve("abandoned")).isNotEmptyDirectory();
       assertThat(found).hasSize(1).isEqualTo(lost);
       assertThat(adapter.label(cluster.settings, found.get(0))).isEqualTo(gtid);
+
+      // An earlier cluster's files may have the same GTIDs, with other heartbeats.
+      try (Stream<Path> files = Files.list(cluster.folder(old).resolve("abandoned"))) {
+        for (Path file : files.toList()) {
+          Files.writeString(
+              file, Files.readString(file, ISO_8859_1).replace("beat", "BEAT"), ISO_8859_1);
+        }
+      }
+      found.clear();
+      logs.changes(KeyRange.single(1), start, versionsInto(found)).join();
+      assertThat(found).isEmpty();
     }
   }
 

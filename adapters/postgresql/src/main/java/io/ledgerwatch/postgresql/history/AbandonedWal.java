@@ -12,9 +12,11 @@ import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.Publication;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,8 +61,32 @@ public final class AbandonedWal implements AbandonedLogs, AutoCloseable {
     reads.close();
   }
 
+  /** Finds the last record before a place that ends a transaction. It has the time of that end. */
+  private static final class LastEnd implements WalRecords.Sink {
+    private final long before;
+    private byte[] last = {};
+
+    LastEnd(long before) {
+      this.before = before;
+    }
+
+    @Override
+    public void accept(long lsn, ByteBuffer record) {
+      if (lsn < before && record.get(WalRecords.MANAGER_AT) == RawCommits.XACT) {
+        last = new byte[record.limit()];
+        record.get(0, last);
+      }
+    }
+
+    boolean isSameAs(LastEnd other) {
+      return last.length > 0 && Arrays.equals(last, other.last);
+    }
+  }
+
   /** One question, with what the primary knows of the tables and the timelines. */
   private static final class Reading {
+    private final Map<Long, LastEnd> lastEnds = new HashMap<>();
+    private final PostgresServer primary;
     private final KeyRange range;
     private final Consumer<Changes> pages;
     private final Lineage lineage;
@@ -70,6 +96,7 @@ public final class AbandonedWal implements AbandonedLogs, AutoCloseable {
     private final long afterLsn;
 
     Reading(PostgresServer primary, KeyRange range, long after, Consumer<Changes> pages) {
+      this.primary = primary;
       this.range = range;
       this.pages = pages;
       lineage = Lineage.of(primary);
@@ -94,8 +121,7 @@ public final class AbandonedWal implements AbandonedLogs, AutoCloseable {
           .forEach(
               (timeline, own) -> {
                 own.forEach(file -> byPlace.put(placeOf(file), file));
-                leftAt(timeline)
-                    .ifPresent(fork -> readFiles(byPlace, Math.max(fork, placeOf(own.get(0)))));
+                leftAt(timeline).ifPresent(fork -> readFiles(byPlace, fork));
               });
     }
 
@@ -104,9 +130,10 @@ public final class AbandonedWal implements AbandonedLogs, AutoCloseable {
       long newest = Position.of(member).newest();
       List<Lineage.Stretch> timelines = Lineage.of(member).timelines();
       long fork = leftAt(timelines.get(timelines.size() - 1).id()).orElse(Long.MAX_VALUE);
-      return fork <= newest
-          && (readMember(member, segmentOf(fork) - format.segmentBytes(), fork, newest)
-              || readMember(member, segmentOf(fork), fork, newest));
+      if (fork <= newest) {
+        readMember(member, fork, newest, commitsFrom(fork));
+      }
+      return fork <= newest;
     }
 
     /** Empty for the primary's own timeline, and for one that it left before what is asked for. */
@@ -120,17 +147,31 @@ public final class AbandonedWal implements AbandonedLogs, AutoCloseable {
       return end <= afterLsn || end == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(end);
     }
 
-    /** It starts a segment early if it can, as a transaction writes before it commits. */
+    /**
+     * The folder may also have the WAL of other clusters, with the same timelines and LSNs. So
+     * files count only if they have the very record that ended the primary's last transaction
+     * before the fork.
+     */
     private void readFiles(Map<Long, Path> byPlace, long fork) {
       long earlier = segmentOf(fork) - format.segmentBytes();
       long start = byPlace.containsKey(earlier) ? earlier : segmentOf(fork);
       WalRecords records = new WalRecords(start, format.segmentBytes());
       WalRecords.Sink commits = commitsFrom(fork);
+      LastEnd primarys = lastEnds.computeIfAbsent(fork, this::lastEndOnThePrimary);
+      LastEnd own = new LastEnd(fork);
+      WalRecords.Sink ifTheSame =
+          (lsn, record) -> {
+            own.accept(lsn, record);
+            if (lsn >= fork && !own.isSameAs(primarys)) {
+              throw new NotPlain("the WAL of another cluster");
+            }
+            commits.accept(lsn, record);
+          };
       byte[] bytes = new byte[READ_BYTES];
       for (long place = start; byPlace.containsKey(place); place += format.segmentBytes()) {
         try (InputStream in = Files.newInputStream(byPlace.get(place))) {
           for (int count = in.read(bytes); count > 0; count = in.read(bytes)) {
-            records.add(bytes, 0, count, commits);
+            records.add(bytes, 0, count, ifTheSame);
           }
         } catch (IOException | NotPlain | StoreException itsEnd) {
           return;
@@ -138,18 +179,27 @@ public final class AbandonedWal implements AbandonedLogs, AutoCloseable {
       }
     }
 
-    /** False if the member no longer has the segment at the start. */
-    private boolean readMember(PostgresServer member, long start, long fork, long newest) {
-      WalRecords.Sink commits = commitsFrom(fork);
-      try (RawWal wal = new RawWal(member, format, start)) {
-        while (wal.next() <= newest) {
-          wal.read(commits);
+    private LastEnd lastEndOnThePrimary(long fork) {
+      LastEnd end = new LastEnd(fork);
+      readMember(primary, fork, fork - 1, end);
+      return end;
+    }
+
+    /** It starts a segment before the fork if it can, as a transaction writes before it commits. */
+    private void readMember(PostgresServer member, long fork, long through, WalRecords.Sink sink) {
+      for (long start : List.of(segmentOf(fork) - format.segmentBytes(), segmentOf(fork))) {
+        try (RawWal wal = new RawWal(member, format, start)) {
+          while (wal.next() <= through) {
+            wal.read(sink);
+          }
+          return;
+        } catch (NotPlain itsEnd) {
+          return;
+        } catch (SQLException e) {
+          if (!Slot.walIsGone(e)) {
+            throw member.reads().failed(e);
+          }
         }
-        return true;
-      } catch (NotPlain itsEnd) {
-        return true;
-      } catch (SQLException e) {
-        return !Slot.walIsGone(e);
       }
     }
 

@@ -20,7 +20,7 @@ import java.util.Map;
 final class RawCommits {
   // Resource managers, and their kinds of record.
   private static final int XLOG = 0;
-  private static final int XACT = 1;
+  static final int XACT = 1;
   private static final int STORAGE = 2;
   private static final int STANDBY = 8;
   private static final int HEAP2 = 9;

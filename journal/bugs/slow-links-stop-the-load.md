@@ -1,0 +1,9 @@
+# With every link slow, the load stands still
+
+**Found by** the simulation. **Open.**
+
+With 800 ms added to every message between the harness's nodes, six of six sound runs were still in their load after 240 s, with under 100 commits. The one that was looked at reported a single pause of `quorum-lost` from the start of the delay.
+
+No fix was tried. Why `pass.max_pause` does not end those runs is not known.
+
+**Test.** `SlowLinkSimulationTest.andItsLoadEndsIfEveryLinkIsSlow`, expected to fail.
