@@ -8,6 +8,8 @@
 
 **Fix.** A missing leg joins an entry that shows all its unwritten accounts absent on all its copies beforehand. Both commits may share one position on the members, so the copy's own order decides.
 
+A model tester then deleted 100 accounts at once, of which a search keeps eight. A later transfer to another of them was "proven first". Now a leg also joins if its own row was read, and was absent.
+
 **Test.** `AbsentRowTest`.
 
 **Cost.** If the row is put back and the same copy then drops a leg of the same account, that joins the deletion's entry too.

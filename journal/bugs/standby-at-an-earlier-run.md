@@ -1,13 +1,22 @@
-# A standby from last night's backup was a wrong read
+# An earlier run's rows were taken for this run's
 
-**Found by** a model tester of the stores. A sound standby was rebuilt from a backup, and served an earlier run's rows for a few seconds.
+**Found by** two model testers of the stores. A sound standby was rebuilt from last night's backup, and got a `wrong-read` while it caught up. If the whole store went back that far, its loss was counted far too low.
 
-**Cause.** Heartbeats and receipts do not say whose run they are. Readers took last night's for this run's, and then saw them go back.
+**Cause.** Heartbeats and receipts did not say whose run they are.
 
-**Fix.** After any break in a member's snapshots, the next is asked for the run's mark. While that is another run's and the store's is not, the member gives no snapshot and no total. That is one place, where a test of each heartbeat would have been four. To show such a member as empty would also hide what a restored store holds.
+**The first fix failed.** After a break of 0.4 s in a member's snapshots, the next was asked for the run's mark, and withheld if that was another run's. But a replica also replays the dropping of the tables, with no mark, and the opening, with this run's mark and no accounts. Once one snapshot was given, none was asked again.
 
-**Test.** `WithoutEarlierRunsTest`.
+**Fix.**
 
-**Cost.** One more read of one row, for a snapshot that follows the last by over 0.4 s.
+- Each heartbeat takes the top 20 bits of its nonce from the one before, so they name the run. The row's format is as before.
+- `AfterTheOpening` goes by the heartbeat in each snapshot and total. It withholds another run's. It withholds one from before the opening only until the copy has been that far since it last started, so an empty read is still a wrong one.
+- A heartbeat is never built on another run's. The store then counts as back at nothing.
+- On a real store, a run's epochs start where its number says. Runs with a follower already started at random.
 
-**Open.** If the whole store goes back that far, its loss is counted from the earlier run's receipts. Every run should start at a random epoch, as one with a follower does. That changes the names of all transfers, and was not tried.
+**Rejected.** A field for the run in each receipt: users' own tables and adapters hold that text. To show such a member as empty: readers would still see its accounts come and go.
+
+**Left to chance.** Two runs share their heartbeats' bits once in a million, and a first epoch about once in 20,000, or in 1,400 with a follower. The run still fails then, with too low a count.
+
+**Tests.** `AfterTheOpeningTest`, `EarlierRunSimulationTest`.
+
+**Cost.** One more read for the few snapshots that are not asked for their heartbeat. Transfers are drawn from the seed and the stream, so two runs of one seed on a real store now send different ones.

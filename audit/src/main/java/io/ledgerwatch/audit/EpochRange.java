@@ -35,6 +35,14 @@ public record EpochRange(int above, int through, @Nullable Integer seen) {
     return new EpochRange(widest.above + skipped, widest.through);
   }
 
+  /**
+   * For a store that outlives its runs, where no follower has slots to avoid. A backup may hold an
+   * earlier run's receipts, so each run starts where its number says.
+   */
+  public static EpochRange ofRun(long number) {
+    return new EpochRange(Math.floorMod(Hash.key(number), 16 * MAX_SKIPPED), Streams.MAX_EPOCH);
+  }
+
   public EpochRange having(int highestSeen) {
     return new EpochRange(above, through, highestSeen);
   }

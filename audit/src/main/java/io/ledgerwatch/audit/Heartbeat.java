@@ -10,6 +10,7 @@ import java.util.Arrays;
  * time on condition of what it held, so the heartbeats of one history form a chain.
  *
  * @param ordinal one more than that of the heartbeat that it replaced
+ * @param nonce random. Its top bits are the same throughout a run, and so tell runs apart
  * @param floor a position on the members that comes before it; 0 until the bank is open. After a
  *     restore, the surviving heartbeat thus tells how much survived
  */
@@ -18,6 +19,8 @@ public record Heartbeat(long ordinal, long nonce, long floor) {
 
   /** Stands for a row that is absent, or holds no heartbeat. */
   public static final Heartbeat NONE = new Heartbeat(0, 0, 0);
+
+  private static final int OWN_BITS = 40;
 
   public static Heartbeat read(Values values, int i) {
     byte[] bytes = values.get(i);
@@ -33,6 +36,16 @@ public record Heartbeat(long ordinal, long nonce, long floor) {
 
   public Heartbeat next(long random, long position) {
     return new Heartbeat(ordinal + 1, random >>> 4, Math.max(floor, position));
+  }
+
+  /** The same, as one of the run that wrote another. The first of a run stays as it is. */
+  public Heartbeat inTheRunOf(Heartbeat other) {
+    long run = (other.equals(NONE) ? this : other).nonce >>> OWN_BITS;
+    return new Heartbeat(ordinal, run << OWN_BITS | (nonce & ((1L << OWN_BITS) - 1)), floor);
+  }
+
+  public boolean isOfAnotherRunThan(Heartbeat other) {
+    return !equals(NONE) && !other.equals(NONE) && (nonce ^ other.nonce) >>> OWN_BITS != 0;
   }
 
   /** Whether a history that ends in this heartbeat cannot hold another one. */

@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness;
 
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.copy.KeptReceipts;
 import io.ledgerwatch.harness.auditor.AuditorNode;
 import io.ledgerwatch.harness.auditor.ChangeFile;
@@ -55,7 +56,12 @@ public final class HarnessNode implements AutoCloseable {
 
   /** Starts the parts that the run gives to this node's name. */
   public static HarnessNode start(
-      RunSpec spec, Network network, Store store, Path dataDir, TenthsFile tenths) {
+      RunSpec spec,
+      Network network,
+      Store store,
+      Path dataDir,
+      TenthsFile tenths,
+      EpochRange epochs) {
     HarnessNode node = new HarnessNode(spec.on(store), network, store, dataDir);
     String self = network.self();
     if (spec.workerNodes().contains(self)) {
@@ -65,7 +71,7 @@ public final class HarnessNode implements AutoCloseable {
       node.startLog();
     }
     if (Roster.of(spec).all().contains(self)) {
-      node.startAuditor();
+      node.startAuditor(epochs);
     }
     return node;
   }
@@ -94,7 +100,7 @@ public final class HarnessNode implements AutoCloseable {
     loop.execute(() -> new LogNode(spec, network, loop, new FileDisk(dataDir)));
   }
 
-  private void startAuditor() {
+  private void startAuditor(EpochRange epochs) {
     ThreadLoop loop = loop("auditor");
     ThreadLoop ledgerLoop = loop("ledger");
     ThreadLoop searches = loop("searches");
@@ -120,6 +126,7 @@ public final class HarnessNode implements AutoCloseable {
             searches,
             tallying,
             AuditorRoom.OF_THIS_HEAP,
+            epochs,
             loop("pulse"),
             Clock.systemUTC(),
             new SecureRandom());

@@ -32,7 +32,7 @@ final class Effects {
     return ofGoingBack(cause, effect)
         || ofALapse(cause, effect)
         || (cause.is(Kind.LOST_HISTORY)
-            ? ofALoss(cause, effect)
+            ? ofALoss(cause, effect) || ofALendersLoss(setting, cause, effect)
             : inAGap(setting, cause, effect)
                 || isHalfOfASwap(cause, effect)
                 || ofAHistoryReadInTurns(cause, effect)
@@ -134,6 +134,14 @@ final class Effects {
             && effect.copies().equals(cause.copies());
   }
 
+  /** A borrowed history joins answers from before and after its lender went back. */
+  private static boolean ofALendersLoss(Setting setting, Event cause, Event effect) {
+    return cause.copies().contains(setting.copies().get(0))
+        && effect.isWrongInItself()
+        && setting.borrowers().containsAll(effect.copies())
+        && effect.anomaly().badAt() >= cause.anomaly().badAt();
+  }
+
   /** Across a gap a row is known only to have gone wrong somewhere, unless a commit shows where. */
   private static boolean inAGap(Setting setting, Event cause, Event effect) {
     return effect.isHeldAgainstAnotherCopy()
@@ -174,8 +182,16 @@ final class Effects {
         && effect.wrongAccounts().stream()
             .allMatch(
                 account ->
-                    effect.copies().stream().allMatch(copy -> cause.showsNoRow(copy, account)))
+                    effect.copies().stream()
+                        .allMatch(copy -> wasDeleted(cause, effect, copy, account)))
         && mayPrecede(cause, effect);
+  }
+
+  /** A search keeps only some rows of a large deletion. The others are seen to be gone later. */
+  private static boolean wasDeleted(Event cause, Event effect, String copy, long account) {
+    return cause.showsNoRow(copy, account)
+        || (effect.showsNoRow(copy, account)
+            && cause.wrongAccounts().stream().anyMatch(kept -> cause.showsNoRow(copy, kept)));
   }
 
   /** Commits that no member has placed share a position, so their copy's own order decides. */

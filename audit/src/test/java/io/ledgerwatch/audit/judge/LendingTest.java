@@ -9,7 +9,6 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Exhibit.Observation;
 import io.ledgerwatch.audit.judge.Exhibit.Source;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -84,9 +83,6 @@ class LendingTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a borrowed history can mix both sides of a fork, and is believed",
-      failsWith = "(?s)Expected size: 1 but was: 2.*stray-write \\[f]")
   void whatItSeemsToWriteAfterALossIsNoSecondFault() {
     List<Exhibit.Slot> slots = ALL.stream().map(one -> new Exhibit.Slot(one, true, null)).toList();
     Exhibit loss =

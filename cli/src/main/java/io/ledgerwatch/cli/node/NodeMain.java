@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.node;
 
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.cli.plan.UsageException;
@@ -82,8 +83,7 @@ public final class NodeMain {
     Optional<String> mark = fleetRun.map(Identity::run).or(() -> RunFolder.read(folder.claimed()));
     UnaryOperator<Store> leased =
         real -> {
-          Store store =
-              mark.isPresent() ? new WithoutEarlierRuns(real, mark.get(), System::nanoTime) : real;
+          Store store = mark.isPresent() ? new AfterTheOpening(real) : real;
           return fleetRun.map(run -> leased(store, wiring, run)).orElse(store);
         };
     return switch (role) {
@@ -93,7 +93,8 @@ public final class NodeMain {
               network,
               connection.openHarnessStore(leased, partitioned),
               data,
-              new TenthsFile(folder.tenths(name)));
+              new TenthsFile(folder.tenths(name)),
+              mark.map(RunMark::epochs).orElse(EpochRange.ALL));
       case COMMIT, STORAGE, GATEWAY ->
           wiring.hostedStore().orElseThrow().start(network, data, folder.planted());
       case READER -> ReaderNode.start(connection.logOpener(mark.orElseThrow()), network, data);

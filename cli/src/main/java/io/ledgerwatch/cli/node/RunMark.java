@@ -9,7 +9,7 @@ import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.api.Values;
+import io.ledgerwatch.audit.EpochRange;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -83,10 +83,9 @@ public record RunMark(Store store) {
     return Optional.of(text(row)).filter(mark -> mark.matches("[0-9]+(( [0-9]+){3})?"));
   }
 
-  /** Whether a read of the mark gave that of another run than this one, ended or not. */
-  static boolean isAnothers(Values row, String run) {
-    String mark = row.size() == 1 ? text(row) : "";
-    return mark.matches("[0-9]+( [0-9]+)*") && !number(mark).equals(number(run));
+  /** The epochs that keep the receipts of the run with this mark apart from other runs'. */
+  static EpochRange epochs(String run) {
+    return EpochRange.ofRun(number(run).hashCode());
   }
 
   private static String number(String mark) {
@@ -123,11 +122,7 @@ public record RunMark(Store store) {
   }
 
   private static String text(LatestRows row) {
-    return text(row.values());
-  }
-
-  private static String text(Values row) {
-    byte[] value = row.get(0);
+    byte[] value = row.values().get(0);
     return value == null ? "" : new String(value, UTF_8);
   }
 }

@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.auditor;
 
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.capture.Layout;
@@ -74,6 +75,7 @@ public final class AuditorNode {
    *
    * @param slowWork runs what takes long, one task at a time
    * @param tallying runs the work on rows, a few tasks at a time
+   * @param epochs those that streams may have, unless a follower's slots rule some out
    * @param pulse a loop that does nothing else
    * @param random must differ between the lives of a process
    */
@@ -86,6 +88,7 @@ public final class AuditorNode {
       Executor slowWork,
       Executor tallying,
       AuditorRoom room,
+      EpochRange epochs,
       Loop pulse,
       Clock wallClock,
       RandomGenerator random) {}
@@ -100,6 +103,7 @@ public final class AuditorNode {
 
   private final Store plain;
   private final AuditorRoom room;
+  private final EpochRange epochs;
   private final Leader.Tools tools;
   private final Roster roster;
   private final FactKeeper keeper;
@@ -129,6 +133,7 @@ public final class AuditorNode {
     int rank = roster.candidates().indexOf(network.self());
     plain = given.store();
     room = given.room();
+    epochs = given.epochs();
     Setting setting =
         new Setting(
             spec.bank(),
@@ -359,7 +364,10 @@ public final class AuditorNode {
     // A leader that has just restarted may not have heard yet that the load is over.
     Load.Order order =
         keeper.facts().phase().compareTo(Phase.CLOSING) < 0
-            ? heard.order().within(RunEpochs.of(tools.store(), keeper.facts())).at(time.now())
+            ? heard
+                .order()
+                .within(RunEpochs.of(tools.store(), keeper.facts(), epochs))
+                .at(time.now())
             : new Load.Order(Load.Mode.STOP, 0);
     return new WorkerLink.Answer(
         order,

@@ -28,10 +28,13 @@ public record RunEpochs(@Nullable EpochRange free, boolean used) implements Part
           Comparator.nullsFirst(
               Comparator.comparingInt(EpochRange::size).thenComparingInt(EpochRange::above)));
 
-  /** The epochs that streams may have, or null while that is not known. */
-  public static @Nullable EpochRange of(Store store, Facts facts) {
-    EpochRange free =
-        EarlierSlots.holders(store).isEmpty() ? EpochRange.ALL : facts.part(NONE).free;
+  /**
+   * The epochs that streams may have, or null while that is not known.
+   *
+   * @param own those of the run, if it has no follower
+   */
+  public static @Nullable EpochRange of(Store store, Facts facts, EpochRange own) {
+    EpochRange free = EarlierSlots.holders(store).isEmpty() ? own : facts.part(NONE).free;
     return free == null
         ? null
         : free.having(streams(facts).mapToInt(Streams::epoch).max().orElse(0));

@@ -189,11 +189,16 @@ public final class Heartbeats {
     write(
         Heartbeat.KEY,
         read -> {
-          Heartbeat builtOn = Heartbeat.read(read.values(), 0);
+          Heartbeat stored = Heartbeat.read(read.values(), 0);
+          // A store that is back at an earlier run has nothing of this one.
+          Heartbeat builtOn = stored.isOfAnotherRunThan(known) ? Heartbeat.NONE : stored;
           boolean behind = builtOn.lacks(known) || fork() != null;
           // After the store went back, our floor is a position in the history that it lost. Writing
           // that would hide how far back it went.
-          Heartbeat next = builtOn.next(random.nextLong(), behind ? 0 : floor);
+          Heartbeat next =
+              builtOn
+                  .next(random.nextLong(), behind ? 0 : floor)
+                  .inTheRunOf(builtOn.equals(Heartbeat.NONE) ? known : builtOn);
           Chain.Term own = behind ? null : terms.get(builtOn);
           term[0] =
               own == null

@@ -67,7 +67,8 @@ class ForgottenIdTest {
       backups.forEach(rig::restore);
       rig.log = rig.startWorker(Rig.WORKER);
       rig.run(1);
-      EpochRange epochs = Objects.requireNonNull(RunEpochs.of(store, remembering(ids)));
+      EpochRange epochs =
+          Objects.requireNonNull(RunEpochs.of(store, remembering(ids), EpochRange.ALL));
       long stream =
           rig.await(rig.log.open(0, new StreamIds(epochs, StreamIds.ANY.isUsed()))).stream();
       assertThat(ids).doesNotContain(stream);

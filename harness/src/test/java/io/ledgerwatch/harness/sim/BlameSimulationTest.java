@@ -27,6 +27,11 @@ class BlameSimulationTest {
     Schedules.requireAllHold(16, BlameSimulationTest::loss);
   }
 
+  @Test
+  void aBorrowerHasNoSecondEntryAfterALoss() {
+    Schedules.requireStillHold(BlameSimulationTest::loss, 3100498);
+  }
+
   private static Schedule bug(long seed) {
     return mixed(seed, BugSchedule::new);
   }

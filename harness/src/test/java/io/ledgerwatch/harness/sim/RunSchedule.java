@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
@@ -75,6 +76,8 @@ abstract class RunSchedule extends Schedule {
 
   /** What each auditor may hold. With less, a small run takes the ways of a large one. */
   AuditorRoom room = AuditorRoom.OF_THIS_HEAP;
+
+  EpochRange epochs = EpochRange.ALL;
 
   private final Map<String, AuditorNode> members = new TreeMap<>();
   private final Map<String, Saved> shelves = new HashMap<>();
@@ -308,6 +311,7 @@ abstract class RunSchedule extends Schedule {
               slowWork(node),
               Runnable::run,
               room,
+              epochs,
               node.otherThread(),
               time.withZone(ZoneOffset.UTC),
               world.random());
