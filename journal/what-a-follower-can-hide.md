@@ -11,6 +11,8 @@ Each was a known issue with a test that was expected to fail. For each I looked 
 
 The fourth used to be wider: any well-formed receipt of an unknown stream passed on an unordered follower, and then excused every later value in that stream's slots, even junk.
 One that this seed does not draw now bars the pass, and junk is a finding. It is no finding itself, since a queue may hold the receipts of a run with another seed.
+
+A run's name in each receipt would not close the fourth. A receipt's epoch already names its run, and one in this run's streams is held against the log. What is left claims to be another run's, whose log is gone. A queue that delivers such a receipt late and a follower that invents it leave the same row, and neither moves money.
 A run that passed has seen all its receipts arrive, so a sound run suffers only after one that was cut short, or from a replay that reaches back into an earlier run.
 
 Barring the pass for the other three would have ended every Galera run, every run with a replica trigger, and every run with a failover.

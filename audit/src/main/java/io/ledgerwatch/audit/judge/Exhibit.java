@@ -801,7 +801,7 @@ public sealed interface Exhibit {
    * @param shared whether most members hold the first, and it has not merely left them: they hold
    *     the later one too, or there is none and it lacks a heartbeat that it had shown
    * @param whole whether its balances were read, and follow from the receipts that it holds
-   * @param mayMisread whether it has no history to go by, and has not restarted since it showed a
+   * @param mayMisread whether it has no history to go by, and tells of no restart since it showed a
    *     heartbeat that it now lacks
    */
   record Lapse(

@@ -43,7 +43,7 @@ final class LapseRule {
               lapse.shownThrough() - 1,
               lapse.passed() > lapse.shownThrough() ? lapse.passed() : Finding.UNBOUNDED,
               List.of(),
-              "With no restart, it stopped showing commits that it had shown. Without row history, nothing tells whether it still stores them."));
+              "With no sign of a restart, it stopped showing commits that it had shown. Without row history, nothing tells whether it still stores them."));
     }
     boolean named = lapse.position() > 0 && lapse.startKnown();
     boolean proven = named && lapse.lost().exact() && lapse.whole();

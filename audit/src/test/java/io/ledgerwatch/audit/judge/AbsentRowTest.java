@@ -52,6 +52,15 @@ class AbsentRowTest {
   }
 
   @Test
+  void alsoToARowThatTheSearchDidNotKeepIfThatWasReadAsAbsent() {
+    Exhibit.Step leg = (Exhibit.Step) unpaid("b", 8, 60, 910);
+
+    assertThat(entries(DELETED, leg.holding(List.of(new Change(910, 8, null, null)))))
+        .containsExactly("malformed-row");
+    assertThat(entries(DELETED, leg.holding(List.of(new Change(910, 8, "3", "3"))))).hasSize(2);
+  }
+
+  @Test
   void theCopysOwnOrderDecidesWithinOnePosition() {
     assertThat(entries(DELETED, unpaid("b", 7, 50, 910))).containsExactly("malformed-row");
     assertThat(entries(DELETED, unpaid("b", 7, 50, 890))).hasSize(2);

@@ -48,6 +48,7 @@ public final class FactFiles implements FactKeeper.Shelf {
           .add(Deeds.class, "applications", List.of())
           .add(DropCounts.class, "refusals", Map.of())
           .add(EpochRange.class, "seen", null)
+          .add(Shown.class, "lives", Map.of())
           .add(Join.State.class, "slots", SlotSum.ZERO)
           .add(HistoryCoverage.class, "transfersBefore", Map.of())
           .add(OwnSums.class, "right", Map.of())

@@ -122,7 +122,7 @@ final class LapseExaminer {
     Map<String, Shown.Through> now = new TreeMap<>();
     source.writers().forEach(copy -> now.put(copy, shownHere(copy)));
     if (!now.equals(noted.members())) {
-      noted = new Shown(now);
+      noted = new Shown(now, Map.of());
       keeper.learn(Facts.of(noted));
     }
   }
@@ -475,7 +475,7 @@ final class LapseExaminer {
           .map(sum -> weigher.search(verified.join(), log, own, sum, lost))
           .orElse(completedFuture(Optional.empty()))
           .thenCombineAsync(
-              wentBack ? uptimes.hasRunSince(copy, had.heartbeat()) : completedFuture(false),
+              wentBack ? uptimes.mayHaveRunSince(copy, had.heartbeat()) : completedFuture(false),
               (search, sameLife) ->
                   Optional.of(
                           new Exhibit.Lapse(

@@ -1,9 +1,10 @@
 package io.ledgerwatch.harness.search;
 
-import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.Shown;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,15 +16,9 @@ import java.util.concurrent.CompletableFuture;
 final class Uptimes {
   private static final Duration LIMIT = Duration.ofSeconds(2);
 
-  /**
-   * A token of {@link CopyState#life}, and the last heartbeat's ordinal when it was first given.
-   */
-  private record Life(String token, long since) {}
-
   private final CopySource source;
   private final Looks looks;
   private final boolean kept;
-  private final Map<String, Life> lives = new HashMap<>();
 
   Uptimes(CopySource source) {
     this.source = source;
@@ -37,16 +32,17 @@ final class Uptimes {
     }
   }
 
-  /** Whether a member is known not to have restarted since a heartbeat was sent. */
-  CompletableFuture<Boolean> hasRunSince(String copy, Heartbeat heartbeat) {
+  /** Whether a member answers, and tells of no restart since a heartbeat was sent. */
+  CompletableFuture<Boolean> mayHaveRunSince(String copy, Heartbeat heartbeat) {
     // The heartbeat after the last one may have been on its way already.
     return kept
         ? ask(copy)
-            .thenApply(life -> life.filter(one -> one.since + 1 < heartbeat.ordinal()).isPresent())
+            .thenApply(since -> since.filter(one -> one + 1 < heartbeat.ordinal()).isPresent())
         : CompletableFuture.completedFuture(false);
   }
 
-  private CompletableFuture<Optional<Life>> ask(String copy) {
+  /** The last heartbeat's ordinal when a member's life was first seen; 0 if it tells of none. */
+  private CompletableFuture<Optional<Long>> ask(String copy) {
     return source
         .auditors()
         .patience()
@@ -54,12 +50,19 @@ final class Uptimes {
         .thenApply(
             state ->
                 state
-                    .filter(one -> !one.life().isEmpty() && !one.mayGoBack())
-                    .map(one -> note(copy, one.life())));
+                    .filter(one -> !one.mayGoBack())
+                    .map(one -> one.life().isEmpty() ? 0 : note(copy + " " + one.life())));
   }
 
-  private Life note(String copy, String token) {
-    Life now = new Life(token, source.keeper().facts().heartbeat().ordinal());
-    return lives.merge(copy, now, (known, any) -> known.token.equals(token) ? known : now);
+  /** Lives are among the facts, so that the next lead auditor knows them. */
+  private long note(String life) {
+    FactKeeper keeper = source.keeper();
+    Long known = keeper.facts().part(Shown.NONE).lives().get(life);
+    if (known != null) {
+      return known;
+    }
+    long now = keeper.facts().heartbeat().ordinal();
+    keeper.learn(Facts.of(new Shown(Map.of(), Map.of(life, now))));
+    return now;
   }
 }

@@ -2,10 +2,12 @@ package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
 import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -18,9 +20,6 @@ class LongEmptyReadsSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "only a member that is known not to have restarted is taken to misread",
-      failsWith = "no row was lost.*lost-history-[0-9]+-replica-2")
   void soItIsIfTheStoreReportsNoRestarts() {
     Schedules.requireAllHold(
         1,
@@ -33,7 +32,55 @@ class LongEmptyReadsSimulationTest {
             one -> one.modes.equals(Set.of(Mode.NO_HISTORY))));
   }
 
+  @Test
+  void andUnderANewLeadAuditor() {
+    Schedules.requireAllHold(
+        2,
+        Schedules.where(
+            seed -> {
+              NoRows schedule = new NoRows(seed);
+              schedule.underLoad(
+                  3200,
+                  3600,
+                  () ->
+                      schedule
+                          .leader()
+                          .ifPresent(node -> schedule.faults.kill(node, 3000 * World.MILLISECOND)));
+              return schedule;
+            },
+            one -> one.modes.equals(Set.of(Mode.NO_HISTORY))));
+  }
+
+  @Test
+  void andIfEveryMemberAnswersSo() {
+    everyMemberMisreads(SimCopy.ReadFault.NO_ROWS);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "with no history and no right read, outdated rows are taken for the stored ones",
+      failsWith = "no row was lost.*stray-write-[0-9]+-replica")
+  void orWithOutdatedRows() {
+    everyMemberMisreads(SimCopy.ReadFault.OLD_ROWS);
+  }
+
+  private static void everyMemberMisreads(SimCopy.ReadFault fault) {
+    Schedules.requireAllHold(
+        1,
+        Schedules.where(
+            seed -> {
+              NoRows schedule = new NoRows(seed);
+              schedule.copies = Cluster.COPIES.subList(0, 3);
+              schedule.fault = fault;
+              return schedule;
+            },
+            one -> one.modes.equals(Set.of(Mode.NO_HISTORY))));
+  }
+
   private static final class NoRows extends RunSchedule {
+    List<String> copies = List.of("replica-2");
+    SimCopy.ReadFault fault = SimCopy.ReadFault.NO_ROWS;
+
     NoRows(long seed) {
       super(seed, false);
       troubled = false;
@@ -46,9 +93,8 @@ class LongEmptyReadsSimulationTest {
           2000,
           3000,
           () ->
-              cluster
-                  .copy("replica-2")
-                  .misread(SimCopy.ReadFault.NO_ROWS, Duration.ofSeconds(40).toNanos()));
+              copies.forEach(
+                  copy -> cluster.copy(copy).misread(fault, Duration.ofSeconds(40).toNanos())));
     }
 
     @Override
