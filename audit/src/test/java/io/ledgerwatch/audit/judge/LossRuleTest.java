@@ -22,6 +22,7 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Exhibit.Fork;
+import io.ledgerwatch.audit.judge.Exhibit.NoReply;
 import io.ledgerwatch.audit.judge.Exhibit.Shown;
 import io.ledgerwatch.audit.judge.Exhibit.Slot;
 import io.ledgerwatch.audit.judge.Exhibit.Write;
@@ -140,6 +141,34 @@ class LossRuleTest {
     assertThat(ruling(disputed(UNKNOWN, ABORTED, 50, LACKS))).isEmpty();
     assertThat(ruling(disputed(COMMITTED, UNKNOWN, 50, LACKS))).isEmpty();
     assertThat(ruling(disputed(COMMITTED, COMMITTED, 50, LACKS))).isEmpty();
+  }
+
+  @Test
+  void aListedCommitWithNoReplyBeginsTheLossAndMakesItsFiguresLowerBounds() {
+    Anomaly begins = only(beside(NoReply.beginningWith(transfer(ABORTED, 0), 50)));
+    Anomaly within = only(beside(new NoReply(null, true, false)));
+
+    assertThat(line(begins)).isEqualTo("LOST_HISTORY [a] OWN 50 (49,50]");
+    assertThat(begins.transfers())
+        .extracting(Transfer::outcome)
+        .containsExactly(UNKNOWN, COMMITTED);
+    assertThat(begins.remark()).contains("It begins with " + TOLD.id());
+    assertThat(within.lost()).isEqualTo(ONE.inexact());
+    assertThat(within.remark()).endsWith("waiting for their replies are lost too.");
+  }
+
+  @Test
+  void oneThatMayHaveComeFirstUnseenLeavesTheStartUnproven() {
+    Exhibit loss = beside(new NoReply(null, false, true));
+
+    assertThat(ruling(loss)).startsWith("LOST_HISTORY [a] UNPROVEN 50");
+    assertThat(only(loss).lost()).isEqualTo(ONE);
+    assertThat(only(loss).remark()).contains("no earlier than 40", "may have committed earlier");
+    assertThat(LossRule.keptAtLeast(loss)).isEqualTo(40);
+  }
+
+  private static Exhibit beside(NoReply unanswered) {
+    return new Exhibit.Loss(FORK, TOLD, 50, 40, 60, ONE, List.of(LACKS), false, unanswered);
   }
 
   @Test
