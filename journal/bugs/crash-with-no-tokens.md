@@ -7,3 +7,5 @@ A model that reviewed [an earlier fix](wrong-read-waited-for-tokens.md) found it
 **Fix.** The log can tell. Only a transfer that got no reply and was fenced as absent can have shown and gone. The balance is cleared if some of those add up to it, and stays a suspicion otherwise.
 
 **Test.** `ReadAuditTest`; `NoTokensSimulationTest`, of which one seed in twelve failed before.
+
+**Still open.** On starved cores, 2 of 11 runs with two such crashes each were still inconclusive. The cause is not known. A guess is that the log had dropped the fenced transfers as verified before a leader asked for them.

@@ -87,10 +87,30 @@ public record RunClock(
     }
     Pause last = pauses.get(pauses.size() - 1);
     long end = last.atMillis() + last.millis();
-    long paused = recent.pausedMillis() + pauses.stream().mapToLong(Pause::millis).sum();
     Effort effort = recent.effort();
     boolean lasted = effort.commits().end() < end && effort.end() <= end;
-    return lasted ? Math.min(loadMillis, end - paused) : loadMillis;
+    return lasted ? Math.min(loadMillis, end - pausedMillis()) : loadMillis;
+  }
+
+  /** The length of all pauses so far. */
+  public long pausedMillis() {
+    return (recent == null ? 0 : recent.pausedMillis())
+        + pauses.stream().mapToLong(Pause::millis).sum();
+  }
+
+  /** The same, with so much more time under load. */
+  public RunClock loadedFor(long millis) {
+    return new RunClock(
+        ageMillis,
+        loadStartedAt,
+        elapsedMillis,
+        deadMillis,
+        loadMillis + millis,
+        stalledMillis,
+        waitedMillis,
+        pauses,
+        outages,
+        recent);
   }
 
   /** What workers have done, with more of their word. */

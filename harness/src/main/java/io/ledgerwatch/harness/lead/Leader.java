@@ -345,6 +345,7 @@ public final class Leader {
       scope.every(CLOSING_ROUND, () -> closingRound(begun));
       headway = -1;
     }
+    timer.countLateCommits(workers);
     current.audit.hurry();
     waited(
         millis,

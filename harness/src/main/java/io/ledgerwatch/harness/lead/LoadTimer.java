@@ -25,6 +25,9 @@ final class LoadTimer {
 
   private static final long ASLEEP_MILLIS = 1000;
 
+  /** The order to stop may take this long, as the order to start did. */
+  private static final long STOPPING_MILLIS = 500;
+
   /** How long one that has the time only from a disk waits for a launcher to tell it. */
   private static final long ASKING_MILLIS = 3000;
 
@@ -157,6 +160,16 @@ final class LoadTimer {
         Facts.of(
             Phase.LOAD,
             clock.loaded(millis, reachesStore ? millis : 0, found, dueMillis() + overrun)));
+  }
+
+  /** Counts the load that went on into the close, as the workers' word or their order was late. */
+  void countLateCommits(HeardWorkers workers) {
+    RunClock clock = keeper.facts().clock();
+    long more =
+        workers.takeEffort().commits().millisFrom(clock.loadMillis() + clock.pausedMillis());
+    if (more > STOPPING_MILLIS && clock.loadStartedAt() != null && keeper.facts().clean()) {
+      keeper.learn(Facts.of(Phase.LOAD, clock.loadedFor(more)));
+    }
   }
 
   /** Rules out a pass if a pause was too long. Under load, only once this leader can know. */

@@ -1,9 +1,16 @@
 package io.ledgerwatch.harness.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.mockito.AdditionalAnswers.delegatesTo;
+import static org.mockito.ArgumentMatchers.argThat;
+import static org.mockito.Mockito.doAnswer;
+import static org.mockito.Mockito.mock;
 
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.log.writer.QuorumLog;
+import io.ledgerwatch.harness.worker.Load;
+import io.ledgerwatch.harness.worker.Workers;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +28,49 @@ class LateEndSimulationTest {
     Schedules.requireAllHold(1, Schedules.withNoMode(seed -> new ShortLoad(seed, 1500)));
   }
 
-  private static final class ShortLoad extends RunSchedule {
+  @Test
+  void orTheOrderToStopIsLate() {
+    Schedules.requireAllHold(
+        1,
+        Schedules.withNoMode(
+            seed ->
+                new ShortLoad(seed, 0) {
+                  @Override
+                  public void boot(String node) {
+                    if (!spec.workerNodes().contains(node)) {
+                      super.boot(node);
+                      return;
+                    }
+                    SimNode own = world.start(node);
+                    bootLeadership(
+                        own,
+                        slowToStop(
+                            own,
+                            new Workers(
+                                spec,
+                                node,
+                                own,
+                                connect(own),
+                                new QuorumLog(spec, own, own),
+                                replyDisk(node),
+                                book(own))));
+                  }
+                }));
+  }
+
+  private static Load slowToStop(SimNode node, Load workers) {
+    Load slow = mock(Load.class, delegatesTo(workers));
+    doAnswer(
+            call -> {
+              node.schedule(Duration.ofSeconds(1), () -> workers.direct(call.getArgument(0)));
+              return null;
+            })
+        .when(slow)
+        .direct(argThat(order -> order.mode() == Load.Mode.STOP));
+    return slow;
+  }
+
+  private static class ShortLoad extends RunSchedule {
     private final long pauseMillis;
 
     ShortLoad(long seed, long pauseMillis) {
