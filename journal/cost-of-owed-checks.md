@@ -30,3 +30,18 @@ Commit d39c93ba ran the same four plans in the same way. The host was busier: in
 | `examples/mariadb-replicas.toml` | 1,951; 4,104; 3,902 | 1,487; 3,185; 3,373 |
 
 No cost shows on the reference store. PostgreSQL's median is 12% lower, and MariaDB's 18%, which was lower in each pair. The fixes stay.
+
+## With load that waits for readers
+
+Commit 3137a349 ran in the same way, with two more plans.
+
+| verified transfers a second | 0.4.0 | 3137a349 |
+|---|---|---|
+| `examples/full.toml` | 57,043; 56,971; 56,447 | 56,514; 56,746; 56,042 |
+| the same with `store.history = false` | 35,456; 42,518; 43,462 | 42,145; 49,122; 39,775 |
+| `examples/benchmark.toml` | 541,946; 728,108; 735,335 | 652,902; 689,518; 683,570 |
+| `examples/postgresql.toml` | 6,605; 8,133; 7,375 | 7,033; 7,995; 7,006 |
+| `examples/mariadb-replicas.toml` | 3,901; 4,155; 4,142 | 3,771; 4,210; 4,321 |
+| `examples/mysql.toml` | 2,161; 2,413; 2,378 | 2,278; 2,631; 2,279 |
+
+The median top rate is 6% lower on the reference store, 5% on PostgreSQL and 4% on MySQL. Every median lies inside the range of 0.4.0, and MariaDB's 18% did not show again. The first run of 0.4.0 with no history was inconclusive for too little load.

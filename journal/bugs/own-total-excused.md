@@ -11,6 +11,8 @@
 
 **A wrong first try.** It took unchanged tokens for proof, also where there were none, or the store chose the member. A model tester of the fix had a wiped member accused in both ways. Such a total now goes by the tokens of all members since the opening. With neither position nor tokens, no observer can tell an empty total from a member that is replaying, and it is asked for again.
 
+The same tester had a bad clone pass: the totals that were asked for meanwhile were not judged. One that is wrong under the new tokens, at a later heartbeat, now takes the place of the first (`CLONE_SHORT_LONG_BEFORE_A_REPLACEMENT`).
+
 **Not chosen.** Reading the tokens right after the answer would also catch a wipe that follows at once. But a team may stop a subscription, empty its tables, and only then copy them anew. Nothing tells that from damage until the copy takes another commit.
 
 **Test.** `OwnTotalSimulationTest`: `anEmptySumWithNoPosition...`, `aMemberThatReplaysItsLog...`, and the strike `SHORT_LONG_BEFORE_A_REPLACEMENT`.

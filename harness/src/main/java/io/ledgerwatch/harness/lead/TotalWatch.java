@@ -20,6 +20,7 @@ import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.OwnSums;
 import io.ledgerwatch.wire.Loop;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -270,16 +271,33 @@ final class TotalWatch {
     CompletableFuture<Void> mine = new CompletableFuture<>();
     unwanted = mine;
     askedAt = loop.nanoTime();
-    CompletableFuture<OwnTotal.Answer> later = total.query().ask(mine);
+    CompletableFuture<String> before = tokens();
+    CompletableFuture<OwnTotal.Answer> later = before.thenCompose(known -> total.query().ask(mine));
     loop.when(
         later.thenCompose(answer -> tokens()),
         (tokens, failure) -> {
           rest(restNanos(lastNanos, keeper.judge().setting().bank().accounts()));
-          if (wrong.tokens().equals(tokens)
-              && heartbeatOf(later.join()).ordinal() >= wrong.window()) {
-            keeper.learn(OwnSums.of(name, wrong.confirm()));
+          if (failure == null && before.join().equals(tokens) && keeper.facts().ending() == null) {
+            takeLater(wrong, later.join(), tokens);
           }
         });
+  }
+
+  /**
+   * A reload that has shown excuses the earlier sum, but none that the copy gives as it goes on.
+   */
+  private void takeLater(OwnSums.Wrong earlier, OwnTotal.Answer answer, String tokens) {
+    if (heartbeatOf(answer).ordinal() < earlier.window()) {
+      return;
+    }
+    Bank bank = keeper.judge().setting().bank();
+    if (earlier.tokens().equals(tokens)) {
+      keeper.learn(OwnSums.of(name, earlier.confirm()));
+    } else if (answer.accounts() != bank.accounts()
+        || answer.sum().compareTo(BigDecimal.valueOf(bank.total())) != 0) {
+      excused = true;
+      take(answer, tokens);
+    }
   }
 
   private static Heartbeat heartbeatOf(OwnTotal.Answer answer) {

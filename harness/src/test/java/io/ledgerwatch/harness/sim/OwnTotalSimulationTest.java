@@ -94,6 +94,7 @@ class OwnTotalSimulationTest {
     NO_MARKER(true),
     NO_MARKER_AND_NO_POSITIONS(true),
     SHORT_LONG_BEFORE_A_REPLACEMENT(true),
+    CLONE_SHORT_LONG_BEFORE_A_REPLACEMENT(true),
     FOLLOWER_ALWAYS_SHORT(true),
     ALWAYS_SHORT_AFTER_A_REPLACEMENT(true),
     MEMBER_REPLAYS_ITS_LOG(false),
@@ -113,14 +114,14 @@ class OwnTotalSimulationTest {
     private final Strike strike;
     private final String victim;
     private boolean armed;
-    private long position;
+    private final List<Long> positions = new ArrayList<>();
 
     Odd(long seed, Strike strike) {
       super(
           strike == Strike.FOLLOWER_NOT_ATOMIC ? -seed : seed,
           false,
           spec ->
-              strike == Strike.SHORT_LONG_BEFORE_A_REPLACEMENT
+              strike.name().contains("LONG_BEFORE")
                   ? Specs.delayed(spec, Duration.ofSeconds(8))
                   : spec);
       this.strike = strike;
@@ -165,17 +166,25 @@ class OwnTotalSimulationTest {
         return new OwnTotal.Answer(right.query(), 0, 0, BigDecimal.ZERO, null);
       } else if (strike == Strike.MEMBER_REPLACED
           || strike == Strike.FOLLOWER_RELOADED
-          || (strike == Strike.ALWAYS_SHORT_AFTER_A_REPLACEMENT && position == 0)) {
+          || (strike == Strike.ALWAYS_SHORT_AFTER_A_REPLACEMENT && positions.isEmpty())) {
         cluster.copy(victim).reseed(500 * World.MILLISECOND);
       } else if (strike == Strike.SHORT_LONG_BEFORE_A_REPLACEMENT) {
         world.after(
             4000 * World.MILLISECOND, () -> cluster.copy(victim).reseed(500 * World.MILLISECOND));
+      } else if (strike == Strike.CLONE_SHORT_LONG_BEFORE_A_REPLACEMENT && positions.isEmpty()) {
+        cluster.copy(victim).reseed(500 * World.MILLISECOND);
+        world.after(
+            5000 * World.MILLISECOND,
+            () -> {
+              armed = false;
+              cluster.copy(victim).reseed(500 * World.MILLISECOND);
+            });
       } else if (strike == Strike.TORN_AND_ITS_LEADER_DIES) {
         world.after(300 * World.MILLISECOND, world.node(leader().orElseThrow())::kill);
       }
 
-      armed = strike.name().contains("ALWAYS_SHORT");
-      position = cluster.copy("primary").positionOf(cluster.copy(victim).version());
+      armed = strike.name().contains("ALWAYS_SHORT") || strike.name().startsWith("CLONE");
+      positions.add(cluster.copy("primary").positionOf(cluster.copy(victim).version()));
       boolean torn = strike.name().startsWith("TORN") || strike == Strike.FOLLOWER_NOT_ATOMIC;
       return new OwnTotal.Answer(
           right.query(),
@@ -205,7 +214,7 @@ class OwnTotalSimulationTest {
       Finding found = report.findings().get(0);
       assertThat(found.kind()).isEqualTo("wrong-read");
       assertThat(found.copies()).containsExactly(victim);
-      assertThat(position).isGreaterThan(found.goodThrough()).isLessThanOrEqualTo(found.badAt());
+      assertThat(positions).anyMatch(at -> at > found.goodThrough() && at <= found.badAt());
     }
   }
 
