@@ -9,12 +9,15 @@ import static io.ledgerwatch.postgresql.TestCluster.ADAPTER;
 import static io.ledgerwatch.postgresql.TestCluster.NEEDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
+import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
+import io.ledgerwatch.testing.KnownIssue;
 import io.ledgerwatch.testing.Postgresql18;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -133,7 +136,28 @@ class Release18Test {
     }
   }
 
-  /** Release 15 does not let a login with REPLICATION alter itself. */
+  /** So it is after a restore from a backup that is older than the run. */
+  @Test
+  @KnownIssue(
+      value = "nothing on such a follower says that the run goes on, so no history is begun",
+      failsWith = "(?s)its history].*not to contain:\\s+\"to begin a new history")
+  void aFollowerThatHasLostThePublicationAndTheSlotGetsANewHistory() throws Exception {
+    StoreSettings settings = followerWith("int8");
+    ADAPTER.claimFollower(settings);
+    try (Bank follower = new Bank(ADAPTER.openFollower(settings))) {
+      long start = follower.newest("primary");
+      String name = SharedServer.runName(settings);
+      Sql.execute(subscriber, "DROP PUBLICATION " + name);
+      new Slot(name).drop(subscriber);
+
+      assertThat(String.valueOf(catchThrowable(() -> follower.changes("primary", start))))
+          .as("its history")
+          .doesNotContain("to begin a new history");
+    } finally {
+      ADAPTER.releaseFollower(settings);
+    }
+  }
+
   @Test
   void aSetupLeavesItsLoginsPasswordAlone() throws Exception {
     String setup = TABLE + "ALTER ROLE CURRENT_USER PASSWORD 'another'";
