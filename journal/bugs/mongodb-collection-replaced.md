@@ -13,4 +13,6 @@
 On busy cores the secondaries applied the rename 2 to 4 s late. Until then the primary had transfers that they lacked, and lacked some that they had.
 A member is now not taken to have left if its own history has the last transfer that it lacks, at the version that the store gave it. `BranchSearchTest` shows that.
 
-**Still open.** The loss is then filed while those members are behind, and they are not asked again, so the entry says that they keep the commits.
+The loss was then filed while those members were behind, and the entry said that they keep the commits. A holder that shows no new heartbeat counted as examined, as a deposed leader must.
+It is now waited for if the others also had the lost transfer at its position, since a later commit of the same history has then undone it. A counted minority no longer ends the run before that look.
+The first try asked at the transfer's own version, and still failed 6 of 16 seeds of `SwappedTableSimulationTest`.

@@ -89,6 +89,7 @@ final class LossExaminer {
   private @Nullable Known lookedFor;
 
   private boolean counted;
+  private boolean spreading;
   private boolean looking;
   private long wokenAt;
   private long headway;
@@ -146,6 +147,15 @@ final class LossExaminer {
   /** Whether the last look was made after the log had closed, and left no copy out. */
   boolean isComplete() {
     return known != null && known.equals(completeFor);
+  }
+
+  /**
+   * Whether a member that is behind may have yet to apply a loss, so that those which have it only
+   * seem to be a minority. After a fork, only a look with the log closed can rule that out.
+   */
+  boolean maySpread() {
+    boolean forked = known != null && known.fork != null && layout.repliesHavePositions();
+    return spreading || (forked && (lookedFor == null || !lookedFor.logClosed));
   }
 
   /** Grows with the first look that comes to a result on each state of what is known. */
@@ -346,15 +356,22 @@ final class LossExaminer {
                               ? reader.withSetbacks(
                                   views, found.get().first(), keeper.facts().part(Shown.NONE))
                               : CompletableFuture.completedFuture(views))
-                  .thenAccept(
+                  .thenCompose(
                       views ->
-                          file(
-                              found.get(),
-                              views,
-                              due.known(),
-                              pastTheLoss(looks, fork),
-                              fork,
-                              since));
+                          (due.known().logClosed()
+                                  ? reader.hasYetToReachAMember(found.get().first(), looks, views)
+                                  : CompletableFuture.completedFuture(false))
+                              .thenAccept(
+                                  awaited -> {
+                                    spreading = awaited;
+                                    file(
+                                        found.get(),
+                                        views,
+                                        due.known(),
+                                        pastTheLoss(looks, fork),
+                                        fork,
+                                        since);
+                                  }));
             });
   }
 
@@ -371,6 +388,7 @@ final class LossExaminer {
   private void noneLost(
       boolean exact, Known then, List<Look> looks, Exhibit.@Nullable Fork fork, Instant since) {
     firstSeen = null;
+    spreading = false;
     // A heartbeat that was sent before the fork was known may itself be among the lost.
     List<Slot> views =
         looks.stream()
@@ -421,7 +439,7 @@ final class LossExaminer {
     counted = exact || (counted && then.equals(lookedFor));
     headway += then.equals(lookedFor) ? 0 : 1;
     lookedFor = then;
-    completeFor = then.logClosed && everyCopy && last ? then : null;
+    completeFor = then.logClosed && everyCopy && last && !spreading ? then : null;
   }
 
   /** How far the audit has read is no such bound, unless it has read a heartbeat that is lost. */

@@ -181,7 +181,7 @@ public final class Searches {
   /** Whether the slots have been held against a closed log. */
   public boolean knowsLosses() {
     return hasLostAShard()
-        || ((losses.isComplete() || offChain.hasCountedAMinority())
+        || ((losses.isComplete() || (offChain.hasCountedAMinority() && !losses.maySpread()))
             && offChain.knowsSides()
             && rereads.idle()
             && bounds.idle()

@@ -9,6 +9,7 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.judge.Exhibit.Slot;
@@ -105,7 +106,7 @@ final class SlotReader {
     List<Slot> behind =
         views.stream()
             .filter(one -> !one.current() && shown.members().containsKey(one.copy()))
-            .filter(one -> Receipt.reached(Text.receipt(key, one.value())) > transfer.sequence())
+            .filter(one -> holds(key, one.value(), transfer))
             .toList();
     return auditors
         .patience()
@@ -117,6 +118,50 @@ final class SlotReader {
                 withSetback(
                     one, key, Objects.requireNonNull(shown.members().get(one.copy())).heartbeat()))
         .thenApply(answers -> views.stream().map(one -> answers.getOrDefault(one, one)).toList());
+  }
+
+  /**
+   * Whether a member holds a lost transfer only because it is behind. That is so if one that lacks
+   * it also had it at that member's position: a later commit has undone it, and will reach them
+   * all.
+   */
+  CompletableFuture<Boolean> hasYetToReachAMember(
+      Transfer lost, List<Look> looks, List<Slot> views) {
+    long key = Streams.slotKey(lost.stream(), lost.sequence(), slots);
+    Layout layout = auditors.layout();
+    List<String> holders =
+        views.stream().filter(one -> holds(key, one.value(), lost)).map(Slot::copy).toList();
+    List<Look> members =
+        looks.stream()
+            .filter(
+                one -> layout.members().contains(one.copy) && layout.promisesPositions(one.copy))
+            .filter(one -> store.kind(one.copy).oldReads())
+            .toList();
+    List<Look> losers =
+        members.stream()
+            .filter(one -> isCurrent(one, lost) && !holders.contains(one.copy))
+            .toList();
+    return members.stream()
+        .filter(one -> !isCurrent(one, lost) && holders.contains(one.copy))
+        .findFirst()
+        .map(
+            behind ->
+                auditors
+                    .patience()
+                    .some(
+                        loop,
+                        LIMIT,
+                        losers,
+                        one -> store.read(one.copy, behind.own, new long[] {key}))
+                    .thenApply(
+                        past ->
+                            past.values().stream()
+                                .anyMatch(row -> holds(key, Text.of(row.values(), 0), lost))))
+        .orElse(CompletableFuture.completedFuture(false));
+  }
+
+  private static boolean holds(long key, @Nullable String slot, Transfer transfer) {
+    return Receipt.reached(Text.receipt(key, slot)) > transfer.sequence();
   }
 
   /** The slot is read again last, as the member may have gone over to the others meanwhile. */
