@@ -16,7 +16,8 @@ and which MariaDB drops at each start. After a crash of all, two replicas may bo
 | always wait for the old source | no failover while it is held down |
 | **count a replica only if it has caught up in this life** | chosen: `SourceElection` |
 
-The price: when a replica and the source die together, nobody is promoted until the source is back.
+The price: when a replica and the source die together, nobody is promoted until the source is back. **That is still open**, and `MysqlReplicasTest` shows its cause.
+While both are down no rule can do better, since they alone may have an acknowledged commit. Once the replica is back, only the first option would.
 
 ## Keeping the old source's commits out of sight
 

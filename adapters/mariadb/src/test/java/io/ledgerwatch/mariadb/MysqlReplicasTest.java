@@ -128,6 +128,18 @@ class MysqlReplicasTest extends LedgersOnServers {
   }
 
   @Test
+  @KnownIssue(
+      value =
+          "a throwaway replica drops what it acknowledged when it restarts, so it cannot help to choose a source",
+      failsWith = "keeps its relay log")
+  void aReplicaKeepsWhatItHasAcknowledgedThroughACrash() {
+    String keeps = "SELECT 1 FROM dual WHERE @@sync_relay_log = 1 AND NOT @@relay_log_recovery";
+    Optional<String> answer = cluster.admin(1).once(LIMIT, on -> Sql.text(on, keeps));
+
+    assertThat(answer).as("keeps its relay log").isPresent();
+  }
+
+  @Test
   void aStatementThatOpenedOnlyOtherDatabasesIsPassedOver() {
     auditTheSourceAlone();
     long before = newest(0);
