@@ -13,11 +13,12 @@ final class Blackout {
   /** Tries that are further apart do not vouch for the time between them. */
   private static final long APART_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** Nor does a node that did not run for this long: the store may have answered it at once. */
+  /** A time this long in which the node did not run is no wait: the answer may have been there. */
   private static final long ASLEEP_NANOS = Duration.ofMillis(Spans.LEAST_GAP_MILLIS).toNanos();
 
   private final long leastNanos;
   private long awakeAt;
+  private long sleptNanos;
   private boolean trying;
   private long firstTry;
   private long lastTry;
@@ -29,16 +30,19 @@ final class Blackout {
   }
 
   void awake(long now) {
-    trying &= now - awakeAt < ASLEEP_NANOS;
+    sleptNanos += now - awakeAt < ASLEEP_NANOS ? 0 : now - awakeAt;
     awakeAt = now;
   }
 
   void tried(long now) {
     awake(now);
-    firstTry = trying && now - lastTry <= APART_NANOS ? firstTry : now;
+    if (!trying || now - lastTry > APART_NANOS) {
+      firstTry = now;
+      sleptNanos = 0;
+    }
     lastTry = now;
     trying = true;
-    if (now - firstTry >= leastNanos) {
+    if (now - firstTry - sleptNanos >= leastNanos) {
       from = firstTry;
       to = now;
     }
