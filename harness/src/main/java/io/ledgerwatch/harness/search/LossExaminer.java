@@ -151,10 +151,15 @@ final class LossExaminer {
 
   /**
    * Whether a member that is behind may have yet to apply a loss, so that those which have it only
-   * seem to be a minority. After a fork, only a look with the log closed can rule that out.
+   * seem to be a minority. After a fork, only a look with the log closed can rule that out, and
+   * only if members read the past.
    */
   boolean maySpread() {
-    boolean forked = known != null && known.fork != null && layout.repliesHavePositions();
+    boolean forked =
+        known != null
+            && known.fork != null
+            && layout.repliesHavePositions()
+            && layout.kind(layout.members().get(0)).oldReads();
     return spreading || (forked && (lookedFor == null || !lookedFor.logClosed));
   }
 
