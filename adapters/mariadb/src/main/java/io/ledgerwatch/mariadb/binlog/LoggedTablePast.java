@@ -24,7 +24,8 @@ record LoggedTablePast(
   private static final Pattern ALTERATION =
       Pattern.compile("(?is)\\b(ALTER|RENAME|CREATE)\\b.*?\\bTABLES?\\b");
   private static final Pattern MOVE =
-      Pattern.compile("(?is)\\b(RENAME|CHANGE|MODIFY\\b.*\\b(FIRST|AFTER))\\b");
+      Pattern.compile(
+          "(?is)\\b(RENAME(?!\\s+(INDEX|KEY|COLUMN)\\b)|(CHANGE|MODIFY)\\b.*\\b(FIRST|AFTER))\\b");
   private static final Pattern ADDITION = Pattern.compile("(?i)\\bADD" + OF_A_COLUMN);
   private static final Pattern REMOVAL = Pattern.compile("(?i)\\bDROP" + OF_A_COLUMN);
 
@@ -92,11 +93,19 @@ record LoggedTablePast(
   }
 
   /** Additions alone keep the order of the other columns, and so do removals alone. */
-  private boolean mayReorder(List<String> statements) {
+  boolean mayReorder(List<String> statements) {
     Pattern name =
         Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(database.label(table)) + "(?!\\w)");
     String all = String.join(";", statements.stream().filter(name.asPredicate()).toList());
+    // Another column may get the name of the id or of the value.
+    Pattern renaming =
+        Pattern.compile(
+            "(?i)\\b(CHANGE|RENAME\\s+COLUMN)\\b[^,;]*(?<!\\w)(%s|%s)(?!\\w)"
+                .formatted(
+                    Pattern.quote(database.columns().id(table)),
+                    Pattern.quote(database.columns().column(table))));
     return MOVE.matcher(all).find()
+        || renaming.matcher(all).find()
         || (ADDITION.matcher(all).find() && REMOVAL.matcher(all).find());
   }
 
