@@ -1,8 +1,10 @@
 package io.ledgerwatch.mariadb;
 
+import io.ledgerwatch.api.kit.Pool;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * A pool of threads that is replaced at each takeover. All of the old one's may hang on the member
@@ -11,26 +13,36 @@ import java.util.function.Supplier;
  */
 final class FreshThreads<P> implements AutoCloseable {
   private final IntSupplier takeovers;
-  private final Supplier<P> open;
+  private final UnaryOperator<P> renew;
   private final Consumer<P> close;
   private P pool;
   private int known;
   private boolean closed;
 
-  /** {@code close} must let the calls that are under way go on. */
-  FreshThreads(IntSupplier takeovers, Supplier<P> open, Consumer<P> close) {
+  /** {@code renew} must let the calls that are under way go on. */
+  FreshThreads(IntSupplier takeovers, P pool, UnaryOperator<P> renew, Consumer<P> close) {
     this.takeovers = takeovers;
-    this.open = open;
+    this.pool = pool;
+    this.renew = renew;
     this.close = close;
-    pool = open.get();
+  }
+
+  static FreshThreads<Pool> of(IntSupplier takeovers, Supplier<Pool> open) {
+    return new FreshThreads<>(
+        takeovers,
+        open.get(),
+        old -> {
+          old.close();
+          return open.get();
+        },
+        Pool::close);
   }
 
   synchronized P get() {
     int now = takeovers.getAsInt();
     if (now != known && !closed) {
       known = now;
-      close.accept(pool);
-      pool = open.get();
+      pool = renew.apply(pool);
     }
     return pool;
   }

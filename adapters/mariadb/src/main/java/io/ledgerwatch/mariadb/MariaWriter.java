@@ -89,8 +89,7 @@ final class MariaWriter implements AutoCloseable {
     this.database = database;
     nodes = new Nodes(servers, cluster.writeTargets(), session);
     reads =
-        new FreshThreads<>(
-            nodes::takeovers, () -> new Pool("read-latest", 8, Duration.ofSeconds(2)), Pool::close);
+        FreshThreads.of(nodes::takeovers, () -> new Pool("read-latest", 8, Duration.ofSeconds(2)));
     statements = new Statements(database, style);
     oneString = options.oneString();
     hasReplicas = options.replication() != ReplicationMode.GALERA;
@@ -105,7 +104,9 @@ final class MariaWriter implements AutoCloseable {
 
   private Route route(Nodes to, MariaOptions options) {
     return new Route(
-        to, new FreshThreads<>(nodes::takeovers, () -> writers(options), Writers::close));
+        to,
+        new FreshThreads<>(
+            nodes::takeovers, writers(options), Writers::withFreshThreads, Writers::close));
   }
 
   private Writers writers(MariaOptions options) {

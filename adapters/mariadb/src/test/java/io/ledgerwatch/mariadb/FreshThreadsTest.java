@@ -17,7 +17,7 @@ class FreshThreadsTest {
     CompletableFuture<String> lateReply = new CompletableFuture<>();
     CompletableFuture<Boolean> sent = new CompletableFuture<>();
     try (FreshThreads<Pool> threads =
-        new FreshThreads<>(takeovers::get, () -> new Pool("test", 1, LIMIT), Pool::close)) {
+        FreshThreads.of(takeovers::get, () -> new Pool("test", 1, LIMIT))) {
       CompletableFuture<String> hanging =
           threads
               .get()

@@ -13,7 +13,8 @@ import java.util.function.IntUnaryOperator;
 public final class Writers implements AutoCloseable {
   private final int least;
   private final IntUnaryOperator more;
-  private final Pool threads;
+  private final Duration maxWait;
+  private volatile Pool threads;
   private final Pool sizing = new Pool("size-writers", 1, Duration.ofMillis(100));
   private final WriterCount count;
 
@@ -26,6 +27,7 @@ public final class Writers implements AutoCloseable {
   public Writers(int least, IntUnaryOperator more, Duration maxWait) {
     this.least = least;
     this.more = more;
+    this.maxWait = maxWait;
     threads = new Pool("commit", least, maxWait);
     count = new WriterCount(least, System.nanoTime());
   }
@@ -48,6 +50,13 @@ public final class Writers implements AutoCloseable {
     return count.count();
   }
 
+  /** Leaves the work that is under way to its threads, and takes as many new ones. */
+  public synchronized Writers withFreshThreads() {
+    threads.close();
+    threads = new Pool("commit", size(), maxWait);
+    return this;
+  }
+
   /** For another server, which may be further away, or have less room. */
   public void startOver() {
     count.forget();
@@ -65,7 +74,7 @@ public final class Writers implements AutoCloseable {
     return wanted <= have ? wanted : Math.min(wanted, have + more.applyAsInt(have - least));
   }
 
-  private synchronized void resize(int writers) {
+  synchronized void resize(int writers) {
     count.set(writers);
     threads.resize(writers);
   }
