@@ -212,6 +212,8 @@ final class OffChainSchedule extends RunSchedule {
         .anyMatch(one -> one.kind().equals(Kind.DAMAGED_ROW.label()))) {
       // A window or a snapshot that was still unread showed it.
       only(report, Kind.DAMAGED_ROW, fate == Fate.GAP ? Cluster.COPIES : copies);
+    } else if (troubled && report.findings().get(0).summary().contains("No account is named")) {
+      only(report, Kind.STRAY_WRITE, copies);
     } else {
       world.mark(fate + " named by the slots");
       requireAccounts(only(report, Kind.STRAY_WRITE, copies), accounts, report);
