@@ -35,7 +35,7 @@ public record Heartbeat(long ordinal, long nonce, long floor) {
   }
 
   public Heartbeat next(long random, long position) {
-    return new Heartbeat(ordinal + 1, random >>> 4, Math.max(floor, position));
+    return new Heartbeat(ordinal + 1, random >>> 4, Math.max(floor, position)).inTheRunOf(this);
   }
 
   /** The same, as one of the run that wrote another. The first of a run stays as it is. */

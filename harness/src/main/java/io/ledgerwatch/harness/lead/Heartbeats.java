@@ -195,10 +195,7 @@ public final class Heartbeats {
           boolean behind = builtOn.lacks(known) || fork() != null;
           // After the store went back, our floor is a position in the history that it lost. Writing
           // that would hide how far back it went.
-          Heartbeat next =
-              builtOn
-                  .next(random.nextLong(), behind ? 0 : floor)
-                  .inTheRunOf(builtOn.equals(Heartbeat.NONE) ? known : builtOn);
+          Heartbeat next = builtOn.next(random.nextLong(), behind ? 0 : floor).inTheRunOf(known);
           Chain.Term own = behind ? null : terms.get(builtOn);
           term[0] =
               own == null
