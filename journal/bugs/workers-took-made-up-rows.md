@@ -8,12 +8,13 @@
 |---|---|
 | A balance in a fresh read | `FreshBalances` repeats such reads between two reads of a member. If those agree on another balance, the audit looks for it in the account's history. |
 | A receipt | The intent with that number. |
-| No row, from a store that may be stale | `MissingAccounts` asks every copy, and then the store again. A copy that is being filled explains nothing if all had the row and lived on. |
 | No account, or more than the bank, beside the receipt in one snapshot | The audit, which calls it a wrong read unless it finds the row damaged. |
 
 A later read would have settled the last one sooner. But replication writes over a damaged row, so damage would have been called a wrong read.
 
 **A wrong guess.** The first fix doubted a balance that differed from what the worker's own transfer had just left. It passed the simulation and missed the tester's case: transfers on the accounts that were lied about were all refused, so none was read back.
+
+**Undone.** An empty answer from a store that may be stale was called wrong if it came again while every copy had the row. That accused a sound store in 135 of 5,000 simulations. With no promise of freshness and no position, the answer may be of a version before the opening, and nobody can tell. It counts as not judged.
 
 **Still open.** A possible balance in a read that may be stale, and has no position, can come from any time since the opening. The audit keeps no such history.
 Other balances in workers' snapshots are not held against history either: each question unpacks several windows, and auditors already do that for the accounts that they watch.

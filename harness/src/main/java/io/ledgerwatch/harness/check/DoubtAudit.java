@@ -90,7 +90,8 @@ final class DoubtAudit {
 
     /** The first member's history speaks for a store that does not say which copy answered. */
     String copy() {
-      return Objects.requireNonNullElse(doubt.reads().copy(), auditors.layout().copies().get(0));
+      return Objects.requireNonNullElseGet(
+          doubt.reads().copy(), () -> auditors.layout().copies().get(0));
     }
 
     long through() {

@@ -39,7 +39,6 @@ public final class WorkerReads {
   private final Store store;
   private final FreshReads fresh;
   private final FreshBalances balances;
-  private final MissingAccounts missing;
   private final Intents intents;
   private final OrderChecks order;
   private final SuspicionBook book;
@@ -60,7 +59,6 @@ public final class WorkerReads {
     balances = new FreshBalances(spec, loop, store, book);
     fresh = new FreshReads(loop, store, this::suspects, balances, this::judgeReceipts);
 
-    missing = new MissingAccounts(loop, store);
     intents = new Intents(bank);
     order = new OrderChecks(spec, loop, store, book, () -> notJudged++);
     sampledAt = loop.nanoTime();
@@ -115,18 +113,16 @@ public final class WorkerReads {
 
   /** Takes a read that gave an account no balance, or more than the whole bank has. */
   public void noBalance(long[] keys, LatestRows read, int row) {
+    if (!hasReachedOpening(keys, read, row)) {
+      notJudged++;
+      return;
+    }
     int source = source(read, row);
     String got = Text.of(read.values(), row);
     Row wrong = new Row(How.LATER_READ, keys[row], position(read, row), got, null);
     long notBefore =
         calls(source).readsThePast() ? Math.max(wrong.position(), read.writtenAt().get(row)) : 0;
-    Runnable suspect = () -> suspects(source).suspect(new Question.NoBalance(wrong, notBefore));
-    if (hasReachedOpening(keys, read, row)) {
-      suspect.run();
-    } else {
-      notJudged++;
-      missing.look(wrong, suspect);
-    }
+    suspects(source).suspect(new Question.NoBalance(wrong, notBefore));
   }
 
   /** Whether the copy that gave a row can be asked for it at the same position. */

@@ -70,11 +70,6 @@ class MadeUpReadsSimulationTest {
                 : value);
   }
 
-  @Test
-  void anEmptyAnswerIsWrongWhileEveryCopyHasTheBank() {
-    play(Told.IN_READS_THAT_MAY_BE_STALE, (key, value) -> null);
-  }
-
   @ParameterizedTest
   @NullSource
   @ValueSource(strings = "999999999999")
