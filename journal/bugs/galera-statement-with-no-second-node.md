@@ -11,4 +11,4 @@
 
 Take `UPDATE shop.t SET n = n + 1`, and at once its reverse. On one server `shop.t` is a table, and on another it is a view of the run's accounts, made before the binlog begins.
 Both binlogs have the same bytes, and every read before and after gives the same rows. A login with the manual's grants sees nothing of `shop` in the catalog. Yet only the second server made money.
-So no observer with that login can pass the one and not the other, and the manual has it as a limit.
+So no observer with that login can pass the one and not the other. A wider login could see the view, so it stays a known issue.
