@@ -169,6 +169,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 - [Four harms that stay open](harms-that-stay.md)
 - [Notes of a run's start on MySQL and MariaDB](notes-of-the-start.md)
 - [A second review of changed tests](second-review-of-changed-tests.md)
+- [A third review of changed tests](third-review-of-changed-tests.md)
 - [Confining a setup on MySQL and MariaDB](confining-a-mysql-setup.md)
 - [What the owed checks and saved suspicions cost](cost-of-owed-checks.md)
 - [PostgreSQL itself confines a setup and its ledger](postgresql-ledger-role.md)

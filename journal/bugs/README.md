@@ -5,47 +5,50 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 
 ## False passes
 
-Mended since 0.4.0, by harm alone:
+Since 0.4.0, by harm alone:
 
-- [A damaged file of suspicions counted as empty](damaged-suspicions-counted-as-none.md)
-- [`doctor` passed adapters that then accused a sound store](doctor-passed-broken-adapters.md)
-- [On shards, a fence still covered a skipped commit](fence-on-a-sharded-store.md)
-- [`collect` on a full disk called a failed night inconclusive](full-disk-hid-a-nights-failure.md)
-- [Galera passed over a statement that no second node had applied](galera-statement-with-no-second-node.md)
-- [The rows of a snapshot in a topic were not judged](kafka-snapshot-rows.md)
-- [A wrong balance that came late was not judged](late-balance-was-dropped.md)
-- [A crash ten seconds later excused a wrong balance](later-crash-excused-a-balance.md)
-- [A store far below `min_load` passed while a standby was away](longer-load-met-min-load.md)
-- [A lost host's reads counted, and its suspicions did not](lost-host-kept-its-credit.md)
-- [A made-up balance passed between an account's lowest and highest](made-up-balance-between-bounds.md)
-- [A group in which all write is not tested at its default consistency](mysql-group-default-consistency.md)
-- [A copy mended its past before the audit read it](past-mended-before-the-audit.md)
-- [Readers that were behind passed commits over](readers-passed-commits-over.md)
-- [A list with half a transfer was forgotten](second-list-failed.md)
-- [A second try hid an inconclusive run](second-try-hid-an-unlisted-run.md)
-- [Workers read wrong receipts and balances, and did not notice](workers-did-not-judge-values.md)
-- [A wrong read waited in memory on a copy with no tokens](wrong-read-waited-for-tokens.md)
 - [A check's stored function saw only 21 rows](check-saw-21-rows.md)
 - [`collect` gave another verdict than `run`](collect-and-run-disagreed.md)
+- [A damaged file of suspicions counted as empty](damaged-suspicions-counted-as-none.md)
 - [A fleet passed with a fault that a dead host never applied](dead-host-owed-a-fault.md)
+- [`doctor` passed adapters that then accused a sound store](doctor-passed-broken-adapters.md)
+- [On shards, a fence still covered a skipped commit](fence-on-a-sharded-store.md)
 - [Our own fence hid a commit that a follower had skipped](fence-over-a-skipped-receipt.md)
 - [The filters of a MySQL replica with several channels were not checked](filters-of-several-channels.md)
+- [`collect` on a full disk called a failed night inconclusive](full-disk-hid-a-nights-failure.md)
+- [Galera passed over a statement that no second node had applied](galera-statement-with-no-second-node.md)
 - [A changed repeat passed while the reader was behind](kafka-changed-repeat.md)
 - [A tombstone deleted a live account, and the run passed](kafka-keys-and-tombstones.md)
+- [The rows of a snapshot in a topic were not judged](kafka-snapshot-rows.md)
 - [A stale read that never healed passed](lasting-stale-read-passed.md)
+- [A wrong balance that came late was not judged](late-balance-was-dropped.md)
+- [A late end of the load raised the rate](late-end-raised-the-rate.md)
 - [A host that missed one night joined the next](late-host-joined-the-next-night.md)
+- [A crash ten seconds later excused a wrong balance](later-crash-excused-a-balance.md)
+- [A torn commit that readers had listed passed](listed-commit-forgotten-in-a-gap.md)
+- [A store far below `min_load` passed while a standby was away](longer-load-met-min-load.md)
 - [Unreadable disks and other losses barred no pass](losses-that-were-only-mentioned.md)
+- [A lost host's reads counted, and its suspicions did not](lost-host-kept-its-credit.md)
+- [A fleet passed without the faults of a lost host](lost-host-owed-more-faults.md)
+- [A made-up balance passed between an account's lowest and highest](made-up-balance-between-bounds.md)
 - [A made-up balance on an unordered follower passed](made-up-balance-modulo-64.md)
+- [Hidden members of shards were not audited](mongodb-hidden-members-unread.md)
+- [A group in which all write is not tested at its default consistency](mysql-group-default-consistency.md)
 - [A night lost a violation](night-lost-a-violation.md)
 - [A run passed with no read of a single row under load](no-read-under-load-passed.md)
 - [An outage that ran into the end of the load was cut off there](outage-cut-off-by-the-end-of-load.md)
+- [Two kinds of wrong total were excused](own-total-excused.md)
 - [A wrong total of the store's own passed](own-total-not-owed.md)
+- [A copy mended its past before the audit read it](past-mended-before-the-audit.md)
 - [A pause could outlast `max_pause` and pass](pauses-that-did-not-count.md)
 - [A wrong piece of a snapshot passed once its auditor had died](piece-of-a-dead-auditor.md)
 - [A subscriber's trigger left an update out, and the run passed](postgresql-trigger-skips-an-update.md)
 - [Release 19's second count of skipped updates was not read](postgresql-update-deleted.md)
+- [Readers that were behind passed commits over](readers-passed-commits-over.md)
 - [At repeatable read, a ledger that paid a racing retry twice passed](repeat-hidden-at-repeatable-read.md)
 - [After the whole harness restarted, all unverified windows became one](restart-merged-the-windows.md)
+- [A list with half a transfer was forgotten](second-list-failed.md)
+- [A second try hid an inconclusive run](second-try-hid-an-unlisted-run.md)
 - [A store that stayed slow after any fault met `max_p99`](slow-for-good-met-max-p99.md)
 - [`collect` met `max_p99` without the slowest host's records](slowest-host-missing-met-max-p99.md)
 - [A logged statement made money through a view, and the run passed](statement-through-a-view.md)
@@ -54,9 +57,12 @@ Mended since 0.4.0, by harm alone:
 - [Five commits in 15 s passed at the highest rate](trickle-at-max.md)
 - [A wrong read passed if the question about it failed](unsettled-read-passed.md)
 - [A worker read more than the whole bank, and the run passed](worker-read-more-than-the-bank.md)
+- [Workers read wrong receipts and balances, and did not notice](workers-did-not-judge-values.md)
+- [Workers were given made-up rows, and the run passed](workers-took-made-up-rows.md)
 - [A wrong balance passed if the lead auditor died](wrong-balance-lost-with-the-leader.md)
 - [No balance was judged while the audit lagged by over 20 s](wrong-balance-while-the-audit-lagged.md)
 - [A wrong read was lost with the node that saw it](wrong-read-died-with-its-node.md)
+- [A wrong read waited in memory on a copy with no tokens](wrong-read-waited-for-tokens.md)
 
 A guess was taken for a fact:
 
@@ -119,31 +125,38 @@ A failure was dropped:
 
 ## False alarms
 
-Mended since 0.4.0, by harm alone:
+Since 0.4.0, by harm alone:
 
+- [A balancer before etcd or MongoDB could go unnoticed](balancer-unnoticed.md)
 - [Two columns of one type were confused once they had changed places](binlog-columns-changed-places.md)
 - [Logged rows were read by today's columns](binlog-todays-columns.md)
 - [Rows that were rolled back counted as written](binlog-undone-rows.md)
-- [A reloaded MariaDB replica was blamed for commits that it applied again](mariadb-replay-after-a-reload.md)
-- [A reset of MariaDB's binlog counted as lost history, or made positions fall](mariadb-reset-was-a-loss.md)
-- [A group's commits were misordered after a switch and back](mysql-group-switched-back.md)
-- [GTIDs that were only declared moved every position](mysql-gtid-purged-added-to.md)
-- [A reloaded replica kept its life](mysql-reload-kept-its-life.md)
-- [A snapshot predated a table that was swapped in](mysql-snapshot-before-a-swap.md)
-- [A trigger that was added in mid-run made an outage](postgresql-later-trigger-fails-transfers.md)
-- [Commits behind a pooler lengthened an outage](postgresql-pooled-commits-hang.md)
-- [A standby from last night's backup was a wrong read](standby-at-an-earlier-run.md)
-- [An online swap failed every transfer of a ledger](repack-stopped-a-ledger.md)
 - [Faults of the harness alone gave an outage by the store](cut-off-leader-blamed-the-store.md)
+- [A fresh read of a commit that a failover undid was called wrong](fresh-read-of-an-undone-commit.md)
 - [A new type of the balance column failed a sound topic](kafka-balance-type.md)
 - [Debezium 3.6.0's short count failed a sound topic](kafka-counts-after-a-restart.md)
 - [A reader began at a snapshot's copy of the mark](kafka-mark-in-a-snapshot.md)
 - [Repeats in added partitions failed a sound topic](kafka-replay-into-a-grown-topic.md)
+- [Lists on both sides of a failover were a wrong read](lists-across-a-failover.md)
+- [A reloaded MariaDB replica was blamed for commits that it applied again](mariadb-replay-after-a-reload.md)
+- [A reset of MariaDB's binlog counted as lost history, or made positions fall](mariadb-reset-was-a-loss.md)
+- [A chunk map could be a second old](mongodb-chunk-map-a-second-old.md)
 - [Today's chunk map was taken for the past](mongodb-chunk-owners-guessed.md)
 - [A replaced shard was reported as lost commits](mongodb-shard-replaced.md)
+- [A group's commits were misordered after a switch and back](mysql-group-switched-back.md)
+- [GTIDs that were only declared moved every position](mysql-gtid-purged-added-to.md)
+- [A quick MySQL failover was reported as a long outage](mysql-outages-of-our-own.md)
+- [A reloaded replica kept its life](mysql-reload-kept-its-life.md)
+- [A snapshot predated a table that was swapped in](mysql-snapshot-before-a-swap.md)
 - [The owed total accused a refilled member, and excused a damaged one](own-total-of-a-restarted-member.md)
 - [A check failed while its table was rewritten](postgresql-check-during-rewrite.md)
+- [A trigger that was added in mid-run made an outage](postgresql-later-trigger-fails-transfers.md)
 - [The adapter's own waits were reported as outages](postgresql-outages-of-our-own.md)
+- [Commits behind a pooler lengthened an outage](postgresql-pooled-commits-hang.md)
+- [An online swap failed every transfer of a ledger](repack-stopped-a-ledger.md)
+- [A standby from last night's backup was a wrong read](standby-at-an-earlier-run.md)
+- [A starved auditor's own delay was an outage of the store](starved-leader-blamed-the-store.md)
+- [`trend` called an unchanged etcd worse](trend-allowed-nothing-for-elections.md)
 
 A guess was taken for a fact:
 
@@ -180,21 +193,25 @@ Another run's or owner's things were taken for this run's:
 
 ## Wrong or missing commits and bounds
 
-Mended since 0.4.0, by harm alone:
+Since 0.4.0, by harm alone:
 
-- [A borrower turned an exact commit into bounds](borrower-blurred-a-commit.md)
 - [With no history, an added row had no commit](added-row-without-history.md)
+- [A borrower turned an exact commit into bounds](borrower-blurred-a-commit.md)
+- [Bounds ended before the fault](bounds-that-ended-too-early.md)
 - [A commit went unnamed when the first member left](commit-unnamed-without-the-first-member.md)
 - [Damage after a gap had bounds that began too late](gap-bounded-by-a-worked-out-history.md)
 - [A halted member's skipped commit was a stray write](halted-member-skipped-a-commit.md)
+- [A partition was cut while its reader was down, and a later commit was named](kafka-cut-while-the-reader-is-down.md)
 - [A reader with an empty disk took a new topic for a loss](kafka-topic-made-anew.md)
 - [Wrong reads that outlasted the close were called a loss](long-wrong-reads-called-a-loss.md)
+- [Saved logs named a wrong commit, or none](old-logs-of-another-cluster.md)
+- [Under Patroni, the manual did not lead to a lost commit](patroni-lost-commit-not-in-the-wal.md)
+- [A restored borrower's bounds miss its first lost commit](restored-borrower-bounded-late.md)
+- [A restored shard got no commit](restored-shard-got-no-commit.md)
+- [A search gave up on a window that did not fit](search-gave-up-on-a-large-window.md)
+- [A second copy that misnumbered was not blamed](second-slip-unblamed.md)
 - [The bounds of the first member's skip ended too early](skip-bounded-by-its-windows-start.md)
 - [A split was named at a commit that all members had](split-named-at-a-shared-marker.md)
-- [Bounds ended before the fault](bounds-that-ended-too-early.md)
-- [A partition was cut while its reader was down, and a later commit was named](kafka-cut-while-the-reader-is-down.md)
-- [A restored shard got no commit](restored-shard-got-no-commit.md)
-- [A second copy that misnumbered was not blamed](second-slip-unblamed.md)
 - [A wrong read's bounds ended before the read](wrong-read-bounds-ended-early.md)
 - [Empty or outdated reads were called a loss](wrong-reads-called-a-loss.md)
 
@@ -236,22 +253,24 @@ A size, a number, a name or an option:
 
 ## Wrong entries
 
-Mended since 0.4.0, by harm alone:
+Since 0.4.0, by harm alone:
 
 - [A lender's fault hid its borrower's](borrowers-own-fault-hidden.md)
+- [A borrower got a second entry after a loss](borrowers-second-entry-after-a-loss.md)
+- [One entry replayed as two](entry-replayed-as-two.md)
 - [A borrower's recurring fault was two entries](healed-row-split-a-borrowers-entry.md)
 - [A commit that every copy lacked hid a borrower's wrong row](lost-commit-hid-a-borrowers-row.md)
+- [A deleted row's missing leg got a second entry](missing-leg-of-a-deleted-row.md)
 - [A member on a newer backup was not blamed](newer-backup-not-blamed.md)
 - [The entry of one lost commit was too sure of its kind](one-lost-commit-too-sure.md)
-- [A subscriber's skipped commit got a second entry](skipped-commit-left-no-slot.md)
-- [Sound members were blamed for another's unlogged heartbeat](sound-members-blamed-for-a-heartbeat.md)
-- [Different damage on two copies was one entry](two-damaged-copies-in-one-entry.md)
-- [A deleted row's missing leg got a second entry](missing-leg-of-a-deleted-row.md)
-- [One entry replayed as two](entry-replayed-as-two.md)
 - [Of members restored to different ages, only the oldest were blamed](only-the-oldest-backup-blamed.md)
 - [A brief wrong read hid a damaged row](rot-hidden-by-a-wrong-read.md)
+- [A subscriber's skipped commit got a second entry](skipped-commit-left-no-slot.md)
+- [Sound members were blamed for another's unlogged heartbeat](sound-members-blamed-for-a-heartbeat.md)
+- [A sound member was called renumbered](tie-came-back.md)
 - [A torn commit after a loss had no entry](torn-commit-hidden-by-a-loss.md)
 - [A wrong total gave no finding while another copy was down](total-waited-for-another-copy.md)
+- [Different damage on two copies was one entry](two-damaged-copies-in-one-entry.md)
 
 A guess was taken for a fact:
 
@@ -291,19 +310,20 @@ A fixed time, or the wrong clock:
 
 ## Wrong figures
 
-Mended since 0.4.0, by harm alone:
+Since 0.4.0, by harm alone:
 
-- [The readers' counts swamped a leader that was searching](readers-counts-swamped-the-leader.md)
 - [A stream that never opened cost a loss its commit](abandoned-claim-spoiled-a-count.md)
+- [A clock fault made the longest time unread too low](clock-hid-time-unread.md)
 - [The close gave up on a search that was at work](close-gave-up-on-a-working-search.md)
 - [A campaign counted only 500 faults of a run](count-above-500-faults.md)
-- [A crash was quoted without its cause](crash-quoted-without-its-alarm.md)
-- [A leader's kill had an outage of 0, and a shard's leader no kind](leaders-kill-without-an-outage.md)
-- [A clock fault made the longest time unread too low](clock-hid-time-unread.md)
 - [`count` was 6 for five strikes](count-above-the-strikes.md)
+- [A crash was quoted without its cause](crash-quoted-without-its-alarm.md)
 - [A loss's "first" transfer was one of its last](first-lost-transfer-was-a-late-one.md)
 - [A host that outlasted its run lowered the collected rate](late-host-lowered-the-rate.md)
+- [A leader's kill had an outage of 0, and a shard's leader no kind](leaders-kill-without-an-outage.md)
 - [`planted.jsonl` gave only the fees of a loss, and lacked most of 10,000 strikes](planted-file-was-wrong.md)
+- [The readers' counts swamped a leader that was searching](readers-counts-swamped-the-leader.md)
+- [An outage of 600 ms was not listed at a low rate](short-outage-at-a-low-rate.md)
 - [The longest time unread could be far too high](time-unread-too-high.md)
 - [`trend` missed an outage that had tripled](trend-allowed-for-draws-that-were-the-same.md)
 
@@ -336,28 +356,31 @@ A size, a number, a name or an option:
 
 ## Harm to servers or files
 
-Mended since 0.4.0, by harm alone:
+Since 0.4.0, by harm alone:
 
-- [A replaced first host emptied a finished run's rows](late-first-host-emptied-the-prefix.md)
 - [check started a user's program](check-started-an-adapter.md)
-- [A left process filled a file that had no name](hidden-file-filled-the-disk.md)
-- [A superuser's commit slipped past read_only](mysql-commit-past-read-only.md)
-- [What a killed setup was making stayed](mysql-half-made-object-stays.md)
-- [A setup's login stopped a replica that the plan did not list](mysql-login-stops-an-unlisted-replica.md)
-- [A setup changed its login's password](mysql-setup-changes-its-password.md)
-- [A check had all of its login's rights](postgresql-checks-had-every-right.md)
-- [A setup dropped a slot through the team's function](postgresql-setup-drops-a-slot.md)
-- [A setup's login missed one replica and stopped another](setup-login-and-replicas.md)
 - [Throwaway Galera handed a path with an apostrophe to a shell](galera-path-in-a-shell.md)
+- [A left process filled a file that had no name](hidden-file-filled-the-disk.md)
+- [A replaced first host emptied a finished run's rows](late-first-host-emptied-the-prefix.md)
+- [A superuser's commit slipped past read_only](mysql-commit-past-read-only.md)
 - [On MySQL and MariaDB, what a setup had made was dropped by name](mysql-dropped-by-name.md)
+- [What a killed setup was making stayed](mysql-half-made-object-stays.md)
 - [On MySQL, `clean` dropped a table that had the user's trigger](mysql-hidden-trigger.md)
+- [A setup's login stopped a replica that the plan did not list](mysql-login-stops-an-unlisted-replica.md)
 - [A MariaDB setup dropped the user's database](mysql-setup-changed-other-databases.md)
+- [A setup changed its login's password](mysql-setup-changes-its-password.md)
 - [`clean` said that nothing was left, and left a member paused](notes-of-a-user-with-no-home.md)
+- [A run in another container took a live run's path](path-taken-from-another-container.md)
+- [A check had all of its login's rights](postgresql-checks-had-every-right.md)
 - [On release 18 a run stopped the user's subscription](postgresql-generated-column.md)
 - [A ledger's trigger filled the user's real outbox](postgresql-ledger-fills-an-outbox.md)
 - [A paused auditor held up the primary's shutdown](postgresql-paused-reader-holds-shutdown.md)
+- [The planner ran a setup's function as the login](postgresql-planner-ran-a-setups-function.md)
 - [A run could take all of a server's slots](postgresql-readers-take-every-slot.md)
 - [A setup changed the user's types for good](postgresql-setup-alters-a-type.md)
+- [A setup dropped a slot through the team's function](postgresql-setup-drops-a-slot.md)
+- [A replaced first host left a member paused](replaced-first-host-waited-for-ready.md)
+- [A setup's login missed one replica and stopped another](setup-login-and-replicas.md)
 - [Transfers were committed on a read-only replica](write-endpoint-on-a-mysql-replica.md)
 
 Nothing looked there:
@@ -403,11 +426,13 @@ A size, a number, a name or an option:
 
 ## Secrets and access
 
-Mended since 0.4.0, by harm alone:
+Since 0.4.0, by harm alone:
 
+- [Four small leaks of secrets](four-small-leaks.md)
 - [A known secret in an adapter's answers reached the report](known-password-from-an-adapter.md)
-- [Typed passwords were accepted, and commands with none refused](password-of-a-command-accepted.md)
 - [A password that was typed into a command stood in the reports](known-password-in-the-reports.md)
+- [A password behind `docker exec` was accepted](password-behind-another-program.md)
+- [Typed passwords were accepted, and commands with none refused](password-of-a-command-accepted.md)
 - [The password of a JDBC URL was not masked](password-of-a-connection-string.md)
 - [What a fault command printed was copied into the evidence and the reports](private-output-was-published.md)
 
@@ -426,28 +451,38 @@ A race, or knowledge that ended with a process:
 
 ## Needlessly inconclusive
 
-Mended since 0.4.0, by harm alone:
+Since 0.4.0, by harm alone:
 
-- [An audit that was 40 s late fell far behind](late-audit-fell-behind.md)
-- [A pause never ended where the workers' word was late](pause-outlived-its-cause.md)
 - [A member that kept restarting was never verified](backlog-asked-for-whole.md)
+- [Wrong balances gave no finding without their earlier rows](balances-with-no-earlier-rows.md)
 - [An encrypted binlog was not read](binlog-encrypted.md)
 - [The binlog reader slept while it was behind](binlog-reader-slept-while-behind.md)
 - [A binlog that was reset was never read again](binlog-reset-kept-offsets.md)
+- [A crash left a store with no tokens inconclusive](crash-with-no-tokens.md)
+- [With `audit_delay`, a fault that could never come was accepted](fault-due-in-the-audit-delay.md)
 - [A follower that halted on a missing row got no finding](halted-follower-never-read.md)
+- [A restarted reader doubted records from before the run](kafka-doubt-from-before-the-run.md)
+- [A Kafka record that is lost at the very end](kafka-last-record.md)
+- [A loss was blamed on compaction when the login could only read](kafka-loss-blamed-on-compaction.md)
 - [A Kafka reader could not restart after old commits had expired](kafka-restart-after-retention.md)
+- [A connector without the receipts was not refused](kafka-without-receipts.md)
+- [An audit that was 40 s late fell far behind](late-audit-fell-behind.md)
+- [A large bank's follower could not repeat a balance](latest-balances-not-handed-on.md)
+- [Two large oplog entries stopped the audit of a shard](mongodb-large-entries-stopped-a-shard.md)
 - [A MySQL follower that had stopped at a missing row was never judged](mysql-halted-follower.md)
 - [A new leader read everything again since a copy left](new-leader-reread-since-a-copy-left.md)
+- [A pause never ended where the workers' word was late](pause-outlived-its-cause.md)
 - [One large piece of history ended its auditor](piece-larger-than-the-heap.md)
 - [A subscriber with floating-point balances had no verdict on release 18](postgresql-18-float-balance.md)
+- [A large swap under a savepoint had no verdict](postgresql-large-copy-under-a-savepoint.md)
 - [A swap of over 200,000 accounts had no verdict](postgresql-large-swap.md)
+- [A subscriber that was restored from before the run got no finding](postgresql-subscriber-from-an-older-backup.md)
+- [A damaged receipt gave no finding while another copy was down](receipt-beside-an-absent-copy.md)
 - [A router that died in a heartbeat stopped the audit for a minute](router-died-in-a-heartbeat.md)
+- [A slow link to one replica lowered the load](slow-link-lowered-the-load.md)
+- [With every link slow, the load stands still](slow-links-stop-the-load.md)
+- [A wiped Kafka reader left a sound run inconclusive](wiped-reader-replayed-the-fill.md)
 - [A wrong balance was not reported while another copy was down](wrong-balance-waited-for-every-copy.md)
-- [A restarted reader doubted records from before the run](kafka-doubt-from-before-the-run.md)
-- [Two large oplog entries stopped the audit of a shard](mongodb-large-entries-stopped-a-shard.md)
-- [With `audit_delay`, a fault that could never come was accepted](fault-due-in-the-audit-delay.md)
-- [A loss was blamed on compaction when the login could only read](kafka-loss-blamed-on-compaction.md)
-- [A connector without the receipts was not refused](kafka-without-receipts.md)
 
 Nothing looked there:
 
@@ -518,24 +553,25 @@ A fixed time, or the wrong clock:
 
 ## Commands and runs that did not work
 
-Mended since 0.4.0, by harm alone:
+Since 0.4.0, by harm alone:
 
 - [The archive did not start under a path with a colon](archive-under-a-colon.md)
+- [A damaged file crashed `collect` and `history`](damaged-state-crashed-collect.md)
+- [A dump with default privileges was refused](dump-with-default-privileges.md)
 - [A run with fees blocked all later ones on etcd and MongoDB](fees-left-rows-behind.md)
 - [A returning storage node collected pinned history](hint-of-a-pin-expired.md)
-- [Asynchronous MySQL got no warning](mysql-async-had-no-warning.md)
-- [A login with CREATEROLE lost its grants in a setup](postgresql-createrole-loses-grants.md)
-- [`shrink --time 1s` ran for 162 s](shrink-ignored-its-time.md)
-- [`shrink` tried no plan, and said that none failed](shrink-tried-nothing.md)
-- [A stalled fleet restarted for ever](stalled-fleet-restarted-for-ever.md)
-- [A typo below 10,000 hosts took 20 s to name](typo-below-a-long-list.md)
-- [A dump with default privileges was refused](dump-with-default-privileges.md)
-- [A setup waited for its own lock](setup-waited-for-its-own-lock.md)
 - [A run that was killed while it sharded its collection blocked all later ones](mongodb-killed-while-sharding.md)
+- [Asynchronous MySQL got no warning](mysql-async-had-no-warning.md)
 - [A run that MySQL refused for a foreign key blocked all later runs](mysql-refusal-kept-the-claim.md)
 - [`collect` refused the parts of one plan from machines of two sizes](parts-from-machines-of-two-sizes.md)
+- [A login with CREATEROLE lost its grants in a setup](postgresql-createrole-loses-grants.md)
+- [A setup waited for its own lock](setup-waited-for-its-own-lock.md)
+- [`shrink --time 1s` ran for 162 s](shrink-ignored-its-time.md)
 - [`shrink` tried another plan than the run's](shrink-reordered-chained-faults.md)
+- [`shrink` tried no plan, and said that none failed](shrink-tried-nothing.md)
+- [A stalled fleet restarted for ever](stalled-fleet-restarted-for-ever.md)
 - [The second run beside Debezium was refused](trial-marker-looked-foreign.md)
+- [A typo below 10,000 hosts took 20 s to name](typo-below-a-long-list.md)
 
 A guess was taken for a fact:
 
@@ -581,7 +617,7 @@ A size, a number, a name or an option:
 
 ## Tests and reviews
 
-Mended since 0.4.0, by harm alone:
+Since 0.4.0, by harm alone:
 
 - [A test split a password's hash in two](ci-salt-with-a-line-end.md)
 - [A test of a shard's loss needed two commits, and got one](ci-shard-lost-one-commit.md)
