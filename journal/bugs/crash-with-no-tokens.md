@@ -8,4 +8,4 @@ A model that reviewed [an earlier fix](wrong-read-waited-for-tokens.md) found it
 
 **Test.** `ReadAuditTest`; `NoTokensSimulationTest`, of which one seed in twelve failed before.
 
-**Still open.** On starved cores, 2 of 11 runs with two such crashes each were still inconclusive. The cause is not known. A guess is that the log had dropped the fenced transfers as verified before a leader asked for them.
+**Still open.** On starved cores, 2 of 11 runs with two such crashes each were still inconclusive. So were 3 of 60 seeds in which an auditor then stood still for 7 s; one is kept as an expected failure. The cause is not known. A guess is that the log had dropped the fenced transfers as verified before a leader asked for them.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.harness.sim.store.Mode;
+import io.ledgerwatch.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -17,7 +18,26 @@ class NoTokensSimulationTest {
     Schedules.requireStillHold(QuietFailover::new, 10);
   }
 
-  private static final class QuietFailover extends SoundSchedule {
+  @Test
+  @KnownIssue(
+      value = "a balance that is judged late is not excused by the transfers that a crash undid",
+      failsWith = "(?s)no pass.*unsettled-read, text=A read of primary gave")
+  void alsoIfAnAuditorThenStandsStill() {
+    Schedules.requireStillHold(
+        seed ->
+            new QuietFailover(seed) {
+              @Override
+              void failOver(long lasts) {
+                super.failOver(lasts);
+                world.after(
+                    lasts / 8,
+                    () -> faults.pause(oneOf(spec.auditors()), 7000 * World.MILLISECOND));
+              }
+            },
+        100);
+  }
+
+  private static class QuietFailover extends SoundSchedule {
     QuietFailover(long seed) {
       super(seed, drawn -> Specs.of(new Bank(seed, 40, 40_000, 0.9, 50), 4, 40, 2, 1, 3));
       troubled = false;
