@@ -3,7 +3,9 @@ package io.ledgerwatch.mongodb;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.ShardLayout;
+import io.ledgerwatch.api.kit.Ports;
 import io.ledgerwatch.api.kit.Retry;
+import io.ledgerwatch.testing.KnownIssue;
 import io.ledgerwatch.testing.Link;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,13 +41,7 @@ class TwoServersIT {
     try (Mongod primary = new Mongod(oneDir);
         Mongod hidden = Mongod.inNoSetYet(otherDir)) {
       String address = hidden.settings.endpoints().get(0);
-      String listed = ReplicaSet.ask(primary.client, "hello").getString("me").getValue();
-      ShardLayout.Shard shard = new ShardLayout.Shard("one", List.of(listed));
-      String reconfigure =
-          """
-          {replSetReconfig: {_id: 'one', version: 1, members: [{_id: 0, host: '%s'},
-            {_id: 1, host: '%s', hidden: true, priority: 0, votes: 0, secondaryDelaySecs: %d}]}, force: true}""";
-      primary.run(Client.ADMIN, reconfigure.formatted(listed, address, 0));
+      ShardLayout.Shard shard = hide(primary, address, 0);
       Retry.within(
           Duration.ofMinutes(2),
           "no secondary",
@@ -54,15 +50,44 @@ class TwoServersIT {
       ShardLayout.Shard whole = HiddenMembers.addTo(shard, primary.settings);
       ShardLayout layout = new ShardLayout(List.of(whole), List.of());
       assertThat(IntStream.range(0, layout.copies()).mapToObj(layout::copy))
-          .containsExactly(List.of(listed), List.of(address));
+          .containsExactly(shard.members(), List.of(address));
       assertThat(HiddenMembers.warnings(whole, primary.settings)).isEmpty();
 
-      primary.run(Client.ADMIN, reconfigure.formatted(listed, address, 3600));
+      hide(primary, address, 3600);
       assertThat(HiddenMembers.addTo(shard, primary.settings)).isEqualTo(shard);
       assertThat(HiddenMembers.warnings(shard, primary.settings))
           .singleElement()
           .asString()
           .contains(address, "is delayed");
     }
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a hidden member that is down at the start is in no copy",
+      failsWith = "the audited members")
+  void soIsOneThatIsDownAtTheStart() throws IOException {
+    try (Mongod primary = new Mongod(oneDir);
+        Ports ports = new Ports()) {
+      String down = "127.0.0.1:" + ports.getAsInt();
+
+      ShardLayout.Shard shard = hide(primary, down, 0);
+
+      assertThat(HiddenMembers.addTo(shard, primary.settings).audited())
+          .as("the audited members")
+          .contains(down);
+    }
+  }
+
+  /** Gives the set a hidden member, and returns the shard as its routers would list it. */
+  private static ShardLayout.Shard hide(Mongod primary, String address, int delaySeconds) {
+    String listed = ReplicaSet.ask(primary.client, "hello").getString("me").getValue();
+    primary.run(
+        Client.ADMIN,
+        """
+        {replSetReconfig: {_id: 'one', version: 1, members: [{_id: 0, host: '%s'},
+          {_id: 1, host: '%s', hidden: true, priority: 0, votes: 0, secondaryDelaySecs: %d}]}, force: true}"""
+            .formatted(listed, address, delaySeconds));
+    return new ShardLayout.Shard("one", List.of(listed));
   }
 }

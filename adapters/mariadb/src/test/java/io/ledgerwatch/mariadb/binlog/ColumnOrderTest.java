@@ -2,9 +2,11 @@ package io.ledgerwatch.mariadb.binlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,6 +34,22 @@ class ColumnOrderTest {
       String statement, @Nullable String next) {
     assertThat(order("a b c").after(statement, "bank", "t"))
         .isEqualTo(Optional.ofNullable(next).map(ColumnOrderTest::order));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "the order of columns is not followed into a table that is swapped in",
+      failsWith = "the order after the swap")
+  void aCopyThatIsSwappedInKeepsTheOrder() {
+    Optional<ColumnOrder> swapped =
+        order("a b c")
+            .after("CREATE TABLE bank.next LIKE bank.t", "bank", "t")
+            .flatMap(
+                same ->
+                    same.after(
+                        "RENAME TABLE bank.t TO bank.gone, bank.next TO bank.t", "bank", "t"));
+
+    assertThat(swapped).as("the order after the swap").contains(order("a b c"));
   }
 
   private static ColumnOrder order(String names) {
