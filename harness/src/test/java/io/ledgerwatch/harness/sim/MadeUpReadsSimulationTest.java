@@ -52,6 +52,14 @@ class MadeUpReadsSimulationTest {
     playWithWrongBalances(Told.IN_READS_THAT_MAY_BE_STALE);
   }
 
+  @Test
+  @KnownIssue(
+      value = "a worker doubts a snapshot's balance only if it is impossible, or the one before",
+      failsWith = "found \\[].*PASS")
+  void soIsOneInAWorkersSnapshot() {
+    playWithWrongBalances(Told.IN_A_REPLICAS_SNAPSHOTS);
+  }
+
   private static void playWithWrongBalances(Told where) {
     play(
         where,
