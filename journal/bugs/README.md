@@ -127,6 +127,7 @@ A failure was dropped:
 
 Since 0.4.0, by harm alone:
 
+- [A follower that replays the opening is accused](follower-replays-the-opening.md)
 - [A balancer before etcd or MongoDB could go unnoticed](balancer-unnoticed.md)
 - [Two columns of one type were confused once they had changed places](binlog-columns-changed-places.md)
 - [Logged rows were read by today's columns](binlog-todays-columns.md)
@@ -453,6 +454,7 @@ A race, or knowledge that ended with a process:
 
 Since 0.4.0, by harm alone:
 
+- [An emptied replica gets no finding](emptied-replica-gets-no-finding.md)
 - [A member that kept restarting was never verified](backlog-asked-for-whole.md)
 - [Wrong balances gave no finding without their earlier rows](balances-with-no-earlier-rows.md)
 - [An encrypted binlog was not read](binlog-encrypted.md)
