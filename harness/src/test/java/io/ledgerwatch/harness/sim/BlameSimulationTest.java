@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
@@ -30,6 +31,14 @@ class BlameSimulationTest {
   @Test
   void aBorrowerHasNoSecondEntryAfterALoss() {
     Schedules.requireStillHold(BlameSimulationTest::loss, 3100498);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "the run ends before the loss is counted on every copy",
+      failsWith = "wrong copies; lost 176.*unexamined \\[replica-2, follower]")
+  void aLossAtTheEndOfTheLoadIsCountedOnEveryCopy() {
+    Schedules.requireStillHold(BlameSimulationTest::loss, 3100159);
   }
 
   private static Schedule bug(long seed) {
