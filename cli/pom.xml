@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.ledgerwatch</groupId>
     <artifactId>ledgerwatch-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>ledgerwatch-cli</artifactId>
 
@@ -54,6 +54,11 @@
       <groupId>commons-io</groupId>
       <artifactId>commons-io</artifactId>
       <version>2.22.0</version>
+    </dependency>
+    <dependency>
+      <groupId>net.java.dev.jna</groupId>
+      <artifactId>jna</artifactId>
+      <version>5.18.1</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -235,6 +240,19 @@
             <configuration>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
               <includeScope>runtime</includeScope>
+            </configuration>
+          </execution>
+          <execution>
+            <id>native</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              <markersDirectory>${project.build.directory}/lib/com</markersDirectory>
+              <includeArtifactIds>jna</includeArtifactIds>
+              <includes>com/sun/jna/linux-*/*.so</includes>
             </configuration>
           </execution>
         </executions>

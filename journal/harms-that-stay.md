@@ -25,7 +25,7 @@ It accepts no lasting logical slot that has unread changes.
 
 ## Servers write into another run's folder
 
-The second run is now [refused](bugs/path-taken-from-another-container.md), if both have `perl`. These would not need it:
+The second run is now [refused](bugs/path-taken-from-another-container.md). These were the other options:
 
 | option | why not |
 |---|---|

@@ -13,8 +13,12 @@
       <directoryMode>0755</directoryMode>
     </fileSet>
     <fileSet>
-      <directory>../cli/target/lib/adapters</directory>
-      <outputDirectory>lib/adapters</outputDirectory>
+      <directory>../cli/target/lib</directory>
+      <outputDirectory>lib</outputDirectory>
+      <includes>
+        <include>adapters/**</include>
+        <include>com/sun/**</include>
+      </includes>
       <fileMode>0644</fileMode>
       <directoryMode>0755</directoryMode>
     </fileSet>

@@ -57,6 +57,7 @@ public record RunProcess(Path parent, String name, Plan plan) {
                 "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=1",
                 "-XX:CICompilerCount=1",
+                "--enable-native-access=ALL-UNNAMED",
                 Parent.flag()));
     command.addAll(List.of("run", "--out=" + folder(), "--", planFile().toString()));
     Process process =

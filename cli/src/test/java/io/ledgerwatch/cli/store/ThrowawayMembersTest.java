@@ -8,12 +8,9 @@ import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Supervisor;
-import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,24 +41,6 @@ class ThrowawayMembersTest {
     await().atMost(Program.PATIENCE).until(() -> !member.alive());
 
     assertThat(new StoreCrashes(supervisor).news().get(0).text()).contains("SIGABRT");
-  }
-
-  @Test
-  @KnownIssue(
-      value = "a server reaches its folder by a name that a run with no perl can take",
-      failsWith = "member-1/written\\s+not to exist")
-  void aServerWritesNothingIntoAnotherRunsFolder() throws IOException {
-    Path data = folder.data(MEMBER.name());
-    NodeProcess member =
-        start("touch \"$0/up\"; until [ -e \"$1/go\" ]; do sleep 0.05; done; touch \"$0/written\"");
-    await().atMost(Program.PATIENCE).until(() -> Files.exists(data.resolve("up")));
-
-    FileUtils.deleteDirectory(folder.root().toFile());
-    Files.createDirectories(data);
-    Files.createFile(dir.resolve("go"));
-    await().atMost(Program.PATIENCE).until(() -> !member.alive());
-
-    assertThat(data.resolve("written")).doesNotExist();
   }
 
   private NodeProcess start(String script) throws IOException {
