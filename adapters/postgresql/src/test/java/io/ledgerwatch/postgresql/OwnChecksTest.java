@@ -177,19 +177,92 @@ class OwnChecksTest extends OnASharedServer {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PERFORM pg_create_physical_replication_slot('quiet')",
+        "EXECUTE 'SELECT pg_create_physical_' || 'replication_slot(''quiet'')'"
+      })
+  void aCheckThatCatchesTheServersRefusalDoesNotActEither(String statement) throws Exception {
+    function("quietly", statement + "; EXCEPTION WHEN OTHERS THEN");
+
+    assertThatThrownBy(() -> rows("primary", "select quietly()"))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("ledger's role");
+    assertThat(server.column(SLOTS.replace("theirs", "quiet"))).as("the slots").isEmpty();
+  }
+
+  @Test
+  void norOneThatFirstCatchesItInMidRun() throws Exception {
+    server.execute("CREATE TABLE errand (sql text); GRANT SELECT ON errand TO PUBLIC");
+    function("errands", "EXECUTE (TABLE errand); EXCEPTION WHEN OTHERS THEN");
+    assertThat(rows("primary", "select errands()").rows()).hasSize(1);
+
+    server.execute(
+        "INSERT INTO errand VALUES ($$SELECT pg_create_physical_replication_slot('late')$$)");
+
+    assertThatThrownBy(() -> rowsOfPrepared("primary", "select errands()"))
+        .hasMessageContaining("to use replication slots");
+    assertThat(server.column(SLOTS.replace("theirs", "late"))).as("the slots").isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "postgres | select pg_create_physical_replication_slot('unseen') where current_user = 'postgres'",
+        "postgres | select pg_cancel_backend(pid) from pg_stat_get_activity(null) where state = 'active'",
+        "postgres | select 1 where 1 = 0 + 0 * random() or aside.only_mine() is null",
+        "admin | select reset_if_admin()"
+      })
+  void norOneThatNamesAnActForRowsThatOnlyItsLoginSees(String login, String text) throws Exception {
+    server.execute("CREATE SCHEMA IF NOT EXISTS aside; GRANT USAGE ON SCHEMA aside TO PUBLIC");
+    function(
+        "aside.only_mine",
+        "PERFORM pg_create_physical_replication_slot('unseen') WHERE user = 'postgres';");
+    function("reset_if_admin", "IF user = 'admin' THEN EXECUTE 'SELECT pg_stat_reset()'; END IF;");
+    StoreSettings own = as(login, "unseen");
+    ADAPTER.claim(own, TestCluster.NEEDS);
+    try {
+      assertThatThrownBy(() -> ADAPTER.prepareCheck(own, query(text)))
+          .hasMessageContaining("could reach a call of pg_");
+    } finally {
+      ADAPTER.remove(own);
+    }
+  }
+
+  @Test
+  void aCheckMayCatchOtherErrorsSuggestACommandAndCallADefiner() throws Exception {
+    function("casts", "PERFORM 'x'::text::int; EXCEPTION WHEN OTHERS THEN");
+    function(
+        "suggests", "-- not pg_cancel_backend(pid)\n RAISE NOTICE 'pg_terminate_backend(%)', 1;");
+    function("peeks", "PERFORM pg_cancel_backend(1) WHERE false;");
+    server.execute("ALTER FUNCTION peeks SECURITY DEFINER");
+
+    for (String call :
+        List.of("casts()", "suggests()", "peeks()", "random(), 'pg_cancel_backend(1)'")) {
+      assertThat(rows("primary", "select " + call).rows()).as(call).hasSize(1);
+    }
+  }
+
   @Test
   @KnownIssue(
-      value = "the login runs a check whose try as the ledger's role met no error",
+      value = "the login runs a call that no code names and that the role's try did not reach",
       failsWith = "(?s)the slots].*Expecting empty")
-  void aCheckThatCatchesTheServersRefusalDoesNotActEither() throws Exception {
+  void norOneThatBuildsItsCallOnlyForItsLogin() throws Exception {
+    function(
+        "built",
+        "IF user = 'postgres' THEN EXECUTE 'SELECT pg_create_physical_' || 'replication_slot(''built'')'; END IF;");
+
+    var unused = rows("primary", "select built()");
+
+    assertThat(server.column(SLOTS.replace("theirs", "built"))).as("the slots").isEmpty();
+  }
+
+  private static void function(String name, String body) throws Exception {
     server.execute(
-        """
-        CREATE FUNCTION quietly() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
-          PERFORM pg_create_physical_replication_slot('quiet'); EXCEPTION WHEN OTHERS THEN END $$""");
-
-    var unused = rows("primary", "select quietly()");
-
-    assertThat(server.column(SLOTS.replace("theirs", "quiet"))).as("the slots").isEmpty();
+        "CREATE OR REPLACE FUNCTION %s() RETURNS void LANGUAGE plpgsql AS $$ BEGIN %s END $$"
+            .formatted(name, body));
   }
 
   @Test

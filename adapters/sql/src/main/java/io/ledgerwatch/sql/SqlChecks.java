@@ -21,8 +21,12 @@ public interface SqlChecks {
    */
   void prepare(Connection connection, CheckQuery query) throws SQLException;
 
-  /** Runs it in an open snapshot, which is left as it was unless this fails. */
-  CheckRows run(Connection snapshot, CheckQuery query) throws SQLException;
+  /**
+   * Runs it in an open snapshot, which is left as it was unless this fails.
+   *
+   * @param others gives further sessions on the same server
+   */
+  CheckRows run(Connection snapshot, CheckQuery query, Connections others) throws SQLException;
 
   /** The refusal of a plan, in the server's words, unless it is the connection that has failed. */
   default boolean require(Connection connection, CheckQuery query) throws SQLException {

@@ -2,6 +2,7 @@ package io.ledgerwatch.mariadb.server;
 
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.CheckRows;
+import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Script.Command;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlChecks;
@@ -36,7 +37,8 @@ record MariaChecks(Database database) implements SqlChecks {
   }
 
   @Override
-  public CheckRows run(Connection snapshot, CheckQuery query) throws SQLException {
+  public CheckRows run(Connection snapshot, CheckQuery query, Connections others)
+      throws SQLException {
     // MariaDB's OPTIMIZE and its like give rows, and first end the read-only transaction.
     Sql.execute(snapshot, "SET SESSION TRANSACTION READ ONLY");
     set(snapshot, USUAL_MODE, query.limit());

@@ -15,7 +15,8 @@ import java.util.UUID;
  * server fails a check that would act. The rows must still come from the login: any view or
  * function may show another role fewer, and a check that finds none passes.
  *
- * <p>Its name is a hash of the query, so a check that was not prepared does not run.
+ * <p>It returns whether the check may catch the server's refusal, which this try would not show.
+ * Its name is a hash of the query, so a check that was not prepared does not run.
  */
 record CheckFunction(SchemaNames layout, CheckQuery query) {
   private static final String BODY =
@@ -23,6 +24,7 @@ record CheckFunction(SchemaNames layout, CheckQuery query) {
       DECLARE c refcursor; BEGIN
         OPEN c NO SCROLL FOR EXECUTE current_setting('ledgerwatch.query');
         %s
+        RETURN %s;
       END""";
 
   /** A try proves nothing of what a check does to sessions that the role cannot see. */
@@ -35,17 +37,20 @@ record CheckFunction(SchemaNames layout, CheckQuery query) {
       END IF;""";
 
   void makePlain(Connection connection) throws SQLException {
-    make(connection, "INVOKER", BODY.formatted("MOVE FORWARD 0 IN c;"));
+    make(connection, "INVOKER", BODY.formatted("MOVE FORWARD 0 IN c;", false));
   }
 
   /** The connection must have the ledger's role. */
-  void makeConfined(Connection connection) throws SQLException {
-    make(connection, "DEFINER", BODY.formatted(TRY));
+  void makeConfined(Connection connection, boolean catches) throws SQLException {
+    make(connection, "DEFINER", BODY.formatted(TRY, catches));
   }
 
-  /** The statement that calls it. If no row is wanted, the query is planned and not run. */
+  /**
+   * The statement that calls it, and gives a row if it returns true. If none of the check's rows is
+   * wanted, that is planned and not run.
+   */
   String call(boolean wantsRows) {
-    return "SELECT " + name() + "(" + (wantsRows ? CheckRows.MAX_ROWS + 1 : 0) + ")";
+    return "SELECT 1 WHERE " + name() + "(" + (wantsRows ? CheckRows.MAX_ROWS + 1 : 0) + ")";
   }
 
   /** An earlier run may have made it for the other role. */
@@ -66,7 +71,7 @@ record CheckFunction(SchemaNames layout, CheckQuery query) {
   private void make(Connection connection, String security, String body) throws SQLException {
     Sql.execute(
         connection,
-        "CREATE FUNCTION %s(int) RETURNS void LANGUAGE plpgsql SECURITY %s AS %s"
+        "CREATE FUNCTION %s(int) RETURNS boolean LANGUAGE plpgsql SECURITY %s AS %s"
             .formatted(name(), security, SchemaNames.literal(body)));
     Sql.execute(connection, "REVOKE ALL ON FUNCTION " + name() + " FROM PUBLIC");
   }

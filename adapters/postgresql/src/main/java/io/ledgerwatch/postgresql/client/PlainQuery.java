@@ -3,8 +3,8 @@ package io.ledgerwatch.postgresql.client;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Asks the server whether a query is plain: with its views and policies, it calls only native
@@ -44,14 +44,14 @@ final class PlainQuery {
             WHERE ev_class IN (TABLE locked) AND ev_type = '1' AND relkind = 'v'
           UNION ALL SELECT polqual FROM pg_policy
             WHERE polrelid IN (TABLE locked) AND row_security_active(polrelid))
-      SELECT proname FROM trees, %s"""
+      SELECT DISTINCT p.oid::regprocedure::text FROM trees, %s"""
           .formatted(OTHER_CALLS);
 
   /** The names of all that is built on a domain whose constraint calls such a function. */
   private static final String IN_DOMAINS =
       """
       WITH RECURSIVE built (class, id, function) AS (
-        SELECT 'pg_type'::regclass::oid, contypid, proname
+        SELECT 'pg_type'::regclass::oid, contypid, p.oid::regprocedure::text
           FROM (SELECT contypid, conbin AS tree FROM pg_constraint WHERE contypid <> 0) AS c, %s
         UNION SELECT classid, objid, function FROM built
           JOIN pg_depend ON (refclassid, refobjid) = (class, id))
@@ -64,23 +64,25 @@ final class PlainQuery {
   private PlainQuery() {}
 
   /**
-   * A function by which the query in the setting {@code ledgerwatch.query} is not plain. The open
-   * transaction must be able to make a function on its search path, and is left as it was.
+   * The signatures of the functions by which the query in the setting {@code ledgerwatch.query} is
+   * not plain. The open transaction must be able to make a function on its search path, and is left
+   * as it was.
    *
    * <p>Reading a value of a domain from text runs its constraints, also as a query is parsed, and
-   * no tree shows that. So a query that names such a type is not parsed here at all.
+   * no tree shows that. So a query that names such a type is not parsed here at all, and only the
+   * constraint's function is given.
    */
-  static Optional<String> otherCall(Connection connection, NamedCode query) throws SQLException {
+  static List<String> otherCalls(Connection connection, NamedCode query) throws SQLException {
     for (Map.Entry<String, String> nameAndCall :
         Sql.list(connection, row -> Map.entry(row.getString(1), row.getString(2)), IN_DOMAINS)) {
       if (query.names(nameAndCall.getKey())) {
-        return Optional.of(nameAndCall.getValue());
+        return List.of(nameAndCall.getValue());
       }
     }
     Sql.execute(connection, "SAVEPOINT unparsed");
     Sql.execute(connection, PARSE);
-    Optional<String> call = Sql.text(connection, IN_THE_QUERY);
+    List<String> calls = Sql.list(connection, row -> row.getString(1), IN_THE_QUERY);
     Sql.execute(connection, "ROLLBACK TO unparsed");
-    return call;
+    return calls;
   }
 }

@@ -2,13 +2,17 @@ package io.ledgerwatch.postgresql.client;
 
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.CheckRows;
+import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlChecks;
 import io.ledgerwatch.sql.SqlTotals;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
-import org.postgresql.util.PSQLException;
+import java.util.stream.Stream;
 import org.postgresql.util.ServerErrorMessage;
 
 /**
@@ -44,6 +48,19 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
         WHERE inhparent IN (TABLE locked) AND relispartition AND NOT inhdetachpending
           AND pg_partition_root(oid) IS DISTINCT FROM pg_partition_root(inhparent)""";
 
+  /**
+   * The native functions that the login may call and the current role may not. Those on slots and
+   * sessions have no grants, and ask for a right as they run. A try does not show a call on rows
+   * that only the login sees, so a check may not so much as name one.
+   */
+  private static final String BARRED =
+      """
+      SELECT proname FROM pg_proc JOIN pg_language l ON l.oid = prolang
+      WHERE lanname IN ('c', 'internal') AND provolatile = 'v' GROUP BY proname
+      HAVING proname ~ '^pg_(\\w*(replication|logical)_slot|(cancel|terminate)_backend$)'
+        OR bool_or(has_function_privilege(session_user, pg_proc.oid, 'EXECUTE'))
+          AND NOT bool_or(has_function_privilege(pg_proc.oid, 'EXECUTE'))""";
+
   /** The class of errors about values, which planning can meet and preparing need not. */
   private static final String DATA_EXCEPTION = "22";
 
@@ -54,31 +71,76 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
   @Override
   public void prepare(Connection connection, CheckQuery query) throws SQLException {
     CheckFunction function = new CheckFunction(layout, query);
-    LedgerRole role = new LedgerRole(layout);
     new PostgresSchema(layout).begin(connection);
-    set(connection, new CheckQuery(query.name(), query.text(), PostgresServer.SLOW));
-    Optional<String> call = Optional.empty();
+    set(connection, query, PostgresServer.SLOW);
+    List<String> calls = List.of();
     try {
-      call =
-          PlainQuery.otherCall(
+      calls =
+          PlainQuery.otherCalls(
               connection, NamedCode.of(connection, layout.searchPath(), query.text()));
       function.drop(connection);
-      if (call.isPresent()) {
-        String why = "as it calls " + call.get() + ", ";
-        role.run(
-            connection, need -> new IllegalArgumentException(why + need), function::makeConfined);
-      } else {
+      if (calls.isEmpty()) {
         function.makePlain(connection);
+        tryOut(connection, function);
+        Sql.execute(connection, "COMMIT");
+      } else {
+        confine(connection, function, calls);
       }
-      tryOut(connection, function);
-      Sql.execute(connection, "COMMIT");
-    } catch (PSQLException e) {
-      String remedy =
-          call.filter(any -> PostgresSetup.DENIED.equals(e.getSQLState()))
-              .map(name -> AS_THE_ROLE.formatted(name, role.readsOnly()))
-              .orElse("");
-      ServerErrorMessage said = e.getServerErrorMessage();
-      throw said == null ? e : new SQLException(said.getMessage() + remedy, e.getSQLState(), e);
+    } catch (SQLException e) {
+      String said =
+          PostgresSetup.details(e).map(ServerErrorMessage::getMessage).orElse(e.getMessage());
+      if (!calls.isEmpty() && PostgresSetup.DENIED.equals(e.getSQLState())) {
+        throw new IllegalArgumentException(
+            said + AS_THE_ROLE.formatted(calls.get(0), new LedgerRole(layout).readsOnly()), e);
+      }
+      throw new SQLException(said, e.getSQLState(), e);
+    }
+  }
+
+  private void confine(Connection connection, CheckFunction function, List<String> calls)
+      throws SQLException {
+    NamedCode code =
+        NamedCode.withCallersRights(connection, layout.searchPath(), String.join(" ", calls));
+    boolean catches =
+        code.names("exception when")
+            && Stream.of("others", "insufficient_privilege", "sqlstate").anyMatch(code::names);
+    List<String> barred = new ArrayList<>();
+    String why = "as it calls " + calls.get(0) + ", ";
+    new LedgerRole(layout)
+        .run(
+            connection,
+            need -> new IllegalArgumentException(why + need),
+            asRole -> {
+              function.makeConfined(asRole, catches);
+              barred.addAll(Sql.list(asRole, row -> row.getString(1), BARRED));
+            });
+    tryOut(connection, function);
+    Optional<String> named = barred.stream().filter(code::calls).findFirst();
+    if (named.isPresent()) {
+      throw new SQLException("it could reach a call of " + named.get(), PostgresSetup.DENIED);
+    }
+    Sql.execute(connection, "COMMIT");
+    if (catches) {
+      tryUncaught(connection, function, Duration.ofSeconds(1));
+    }
+  }
+
+  /**
+   * Fails if the server refuses the check something, even if the check would catch that. With
+   * {@code exit_on_error}, any error ends the session, so the connection is of no further use.
+   */
+  private void tryUncaught(Connection connection, CheckFunction function, Duration limit)
+      throws SQLException {
+    Sql.execute(connection, "BEGIN READ ONLY");
+    set(connection, function.query(), limit);
+    Sql.execute(connection, "SET LOCAL exit_on_error = on");
+    try {
+      var unused = SqlChecks.firstRows(connection, function.call(true), limit);
+    } catch (SQLException e) {
+      // Any other error may be one that a sound check catches, as of a cast.
+      if (PostgresSetup.DENIED.equals(e.getSQLState())) {
+        throw e;
+      }
     }
   }
 
@@ -96,15 +158,13 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
   }
 
   @Override
-  public CheckRows run(Connection snapshot, CheckQuery query) throws SQLException {
+  public CheckRows run(Connection snapshot, CheckQuery query, Connections others)
+      throws SQLException {
     Sql.execute(snapshot, "SAVEPOINT unchecked");
-    set(snapshot, query);
+    set(snapshot, query, query.limit());
     // The run's own sum is also asked of followers, where the run makes no function.
     if (!query.text().equals(SqlTotals.query(layout))) {
-      Sql.execute(snapshot, "SAVEPOINT untried");
-      var unused =
-          SqlChecks.firstRows(snapshot, new CheckFunction(layout, query).call(true), query.limit());
-      Sql.execute(snapshot, "ROLLBACK TO untried");
+      tryAsTheRole(snapshot, new CheckFunction(layout, query), others);
     }
     Sql.execute(snapshot, OPEN);
     CheckRows rows =
@@ -119,7 +179,23 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
     return rows;
   }
 
-  private void set(Connection connection, CheckQuery query) throws SQLException {
+  private void tryAsTheRole(Connection snapshot, CheckFunction function, Connections others)
+      throws SQLException {
+    Duration limit = function.query().limit();
+    Sql.execute(snapshot, "SAVEPOINT untried");
+    boolean catches = !SqlChecks.firstRows(snapshot, function.call(true), limit).rows().isEmpty();
+    Sql.execute(snapshot, "ROLLBACK TO untried");
+    if (catches) {
+      Connection other = others.take();
+      try {
+        tryUncaught(other, function, limit);
+      } finally {
+        others.giveBack(other, false);
+      }
+    }
+  }
+
+  private void set(Connection connection, CheckQuery query, Duration limit) throws SQLException {
     Sql.execute(connection, SETTINGS);
     Sql.text(
         connection,
@@ -127,6 +203,6 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
             + " set_config('statement_timeout', ?, true)",
         query.text(),
         layout.searchPath(),
-        Integer.toString(SqlChecks.millis(query.limit())));
+        Integer.toString(SqlChecks.millis(limit)));
   }
 }
