@@ -290,16 +290,7 @@ final class Client implements AutoCloseable {
   }
 
   BsonDocument run(ClientSession session, String database, BsonDocument command) {
-    LOT.set(System.identityHashCode(session));
-    BsonDocument reply;
-    try {
-      reply = driver.getDatabase(database).runCommand(session, command, BsonDocument.class);
-    } catch (MongoIncompatibleDriverException e) {
-      throw new IllegalArgumentException(
-          description + " is too old: Ledgerwatch needs release 6.0 or later", e);
-    } catch (MongoException e) {
-      throw failure(e);
-    }
+    BsonDocument reply = send(session, database, command);
     if (reply.containsKey("writeConcernError")) {
       throw new StoreException(
           StoreException.Kind.UNAVAILABLE, description + ": " + reply.get("writeConcernError"));
@@ -308,6 +299,25 @@ final class Client implements AutoCloseable {
       askWhoAnswered();
     }
     return reply;
+  }
+
+  /** Gives the reply even if the command's write concern was not met. */
+  BsonDocument runUnconfirmed(String database, BsonDocument command) {
+    try (ClientSession session = session()) {
+      return send(session, database, command);
+    }
+  }
+
+  private BsonDocument send(ClientSession session, String database, BsonDocument command) {
+    LOT.set(System.identityHashCode(session));
+    try {
+      return driver.getDatabase(database).runCommand(session, command, BsonDocument.class);
+    } catch (MongoIncompatibleDriverException e) {
+      throw new IllegalArgumentException(
+          description + " is too old: Ledgerwatch needs release 6.0 or later", e);
+    } catch (MongoException e) {
+      throw failure(e);
+    }
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -23,13 +24,15 @@ final class KnownShards implements Chunks.Shards, AutoCloseable {
   private static final int HEAP_PARTS = 16;
 
   private final StoreSettings settings;
+  private final UnaryOperator<ShardLayout.Shard> withHidden;
   private final List<ShardLayout.Shard> shards = new CopyOnWriteArrayList<>();
   private final List<String> names = new CopyOnWriteArrayList<>();
   private final List<List<ShardMember>> copies;
   private final List<Client> clients = new ArrayList<>();
   private boolean closed;
 
-  KnownShards(StoreSettings settings) {
+  KnownShards(StoreSettings settings, UnaryOperator<ShardLayout.Shard> withHidden) {
+    this.withHidden = withHidden;
     this.settings = settings;
     copies =
         Stream.<List<ShardMember>>generate(CopyOnWriteArrayList::new)
@@ -92,7 +95,7 @@ final class KnownShards implements Chunks.Shards, AutoCloseable {
       throw new StoreException(StoreException.Kind.UNAVAILABLE, "the store was closed");
     }
     if (find(listed).isEmpty()) {
-      ShardLayout.Shard shard = HiddenMembers.addTo(listed, settings);
+      ShardLayout.Shard shard = withHidden.apply(listed);
       if (shard.audited().size() > copies.size()) {
         throw new StoreException(
             StoreException.Kind.UNAVAILABLE,

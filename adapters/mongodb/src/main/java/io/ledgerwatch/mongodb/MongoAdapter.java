@@ -142,11 +142,7 @@ public final class MongoAdapter implements StoreAdapter {
     try (ReplicaSet set = ReplicaSet.of(settings.at(holders), Client.QUICK);
         Client primary = Client.toPrimary(settings, Client.SLOW)) {
       if (settings.layout().sharded() && !settings.owned()) {
-        ShardedCluster.requireAccess(primary, set.members());
-        settings
-            .layout()
-            .shards()
-            .forEach(shard -> warnings.addAll(HiddenMembers.warnings(shard, settings)));
+        warnings.addAll(ShardedCluster.requireAccess(primary, settings));
       }
       Prefix prefix = new MongoPrefix(primary, settings);
       Retry.within(

@@ -2,6 +2,7 @@ package io.ledgerwatch.mongodb;
 
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Options;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.bson.BsonBoolean;
@@ -46,7 +47,8 @@ record MongoOptions(
             "journal",
             "history_seconds",
             "total_in",
-            "atomic");
+            "atomic",
+            "unaudited");
     String members = all.choice("write_concern", "majority", "1", "2", "3", "4", "5", "6", "7");
     return new MongoOptions(
         all,
@@ -105,6 +107,11 @@ record MongoOptions(
   /** For the report. */
   Map<String, String> concerns() {
     return Map.of("write concern", writeConcern().toJson(), "read concern", latestReads());
+  }
+
+  /** The addresses of the shards' hidden members that the plan leaves out of the audit. */
+  List<String> unaudited() {
+    return all.text("unaudited").map(list -> List.of(list.split("[,\\s]+"))).orElse(List.of());
   }
 
   /** A router has no database {@code local}. */

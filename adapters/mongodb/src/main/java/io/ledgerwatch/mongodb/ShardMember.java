@@ -62,6 +62,12 @@ final class ShardMember extends MongoMember implements ShardReplica {
     oplog = new ShardOplog(client);
   }
 
+  /** Fails unless the member answers each kind of question that the audit has. */
+  static void tryReading(Client client) {
+    ShardMember member = new ShardMember(client, new SeenChanges(0));
+    member.get(member.decidedAt(member.newest()), List.of());
+  }
+
   /** One question at a time, as an answer that was overtaken would seem to go back. */
   @Override
   synchronized long askNewest() {

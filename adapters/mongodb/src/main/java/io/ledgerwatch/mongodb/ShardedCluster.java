@@ -49,7 +49,8 @@ final class ShardedCluster implements Sharding {
   static Store open(StoreSettings settings) {
     MongoOptions options = MongoOptions.of(settings);
     Client routers = Client.toPrimary(settings, Client.QUICK);
-    KnownShards shards = new KnownShards(settings);
+    KnownShards shards =
+        new KnownShards(settings, added -> HiddenMembers.addAllTo(added, settings, routers));
     AtomicReference<Set<String>> ticked = new AtomicReference<>(Set.of());
     List<Client> primaries =
         options.majority()
@@ -70,18 +71,20 @@ final class ShardedCluster implements Sharding {
     };
   }
 
-  /** Tries all that a run does beyond its own collection, to refuse a user who may not. */
-  static void requireAccess(Client routers, List<Client> members) {
-    Retry.within(
-        TO_ANSWER,
-        MongoAdapter.FAILURE
-            + " at the members of its shards, where this user needs an account on each shard (see docs/shards.md)",
-        () -> {
-          for (Client client : members) {
-            ShardMember member = new ShardMember(client, new SeenChanges(0));
-            member.get(member.decidedAt(member.newest()), List.of());
-          }
-        });
+  /**
+   * Tries all that a run does beyond its own collection, to refuse a user who may not, and gives
+   * warnings. A hidden member's failure has other remedies than a listed one's, so those come last.
+   */
+  static List<String> requireAccess(Client routers, StoreSettings settings) {
+    List<ShardLayout.Shard> shards = settings.layout().shards();
+    List<String> listed = shards.stream().flatMap(shard -> shard.members().stream()).toList();
+    try (ReplicaSet set = ReplicaSet.of(settings.at(listed), Client.QUICK)) {
+      Retry.within(
+          TO_ANSWER,
+          MongoAdapter.FAILURE
+              + " at the members of its shards, where this user needs an account on each shard (see docs/shards.md)",
+          () -> set.members().forEach(ShardMember::tryReading));
+    }
     Retry.within(
         TO_ANSWER,
         AT_ROUTERS,
@@ -89,6 +92,9 @@ final class ShardedCluster implements Sharding {
           ChunkMap.read(routers, Client.readConcern("snapshot"));
           tick(routers);
         });
+    return shards.stream()
+        .flatMap(shard -> HiddenMembers.requireAudited(shard, settings, routers).stream())
+        .toList();
   }
 
   /**
@@ -108,9 +114,7 @@ final class ShardedCluster implements Sharding {
    * millisecond for its lock.
    */
   private static Set<String> tick(Client routers) {
-    BsonDocument note =
-        BsonDocument.parse("{appendOplogNote: 1, data: {msg: 'ledgerwatch heartbeat'}}")
-            .append("writeConcern", MongoOptions.onMajority());
+    BsonDocument note = note(MongoOptions.onMajority());
     long start = System.nanoTime();
     while (true) {
       try {
@@ -123,6 +127,12 @@ final class ShardedCluster implements Sharding {
         }
       }
     }
+  }
+
+  /** The command that writes a note in every shard's oplog. */
+  static BsonDocument note(BsonDocument writeConcern) {
+    return BsonDocument.parse("{appendOplogNote: 1, data: {msg: 'ledgerwatch heartbeat'}}")
+        .append("writeConcern", writeConcern);
   }
 
   @Override
@@ -230,7 +240,7 @@ final class ShardedCluster implements Sharding {
   }
 
   /** Those in {@code set/host:port,host:port}. */
-  private static List<String> hosts(String address) {
+  static List<String> hosts(String address) {
     String list = address.substring(address.indexOf('/') + 1);
     return Stream.of(list.split(",")).sorted().toList();
   }

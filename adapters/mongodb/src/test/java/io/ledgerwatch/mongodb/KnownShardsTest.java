@@ -20,7 +20,8 @@ class KnownShardsTest {
   private final KnownShards shards =
       new KnownShards(
           new StoreSettings(List.of(), "test/", false, Map.of())
-              .with(new ShardLayout(List.of(first), List.of())));
+              .with(new ShardLayout(List.of(first), List.of())),
+          listed -> listed);
 
   @AfterEach
   void close() {

@@ -1,16 +1,18 @@
 package io.ledgerwatch.mongodb;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.ledgerwatch.api.ShardLayout;
+import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Ports;
 import io.ledgerwatch.api.kit.Retry;
-import io.ledgerwatch.testing.KnownIssue;
 import io.ledgerwatch.testing.Link;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,7 +39,7 @@ class TwoServersIT {
   }
 
   @Test
-  void aHiddenMemberIsInACopyUnlessItIsDelayed() throws IOException {
+  void aHiddenMemberIsInACopyUnlessThePlanLeavesItOut() throws IOException {
     try (Mongod primary = new Mongod(oneDir);
         Mongod hidden = Mongod.inNoSetYet(otherDir)) {
       String address = hidden.settings.endpoints().get(0);
@@ -51,21 +53,14 @@ class TwoServersIT {
       ShardLayout layout = new ShardLayout(List.of(whole), List.of());
       assertThat(IntStream.range(0, layout.copies()).mapToObj(layout::copy))
           .containsExactly(shard.members(), List.of(address));
-      assertThat(HiddenMembers.warnings(whole, primary.settings)).isEmpty();
+      assertThat(HiddenMembers.requireAudited(whole, primary.settings, primary.client)).isEmpty();
 
       hide(primary, address, 3600);
-      assertThat(HiddenMembers.addTo(shard, primary.settings)).isEqualTo(shard);
-      assertThat(HiddenMembers.warnings(shard, primary.settings))
-          .singleElement()
-          .asString()
-          .contains(address, "is delayed");
+      expectRefusalUnlessLeftOut(primary, shard, address, "is delayed");
     }
   }
 
   @Test
-  @KnownIssue(
-      value = "a hidden member that is down at the start is in no copy",
-      failsWith = "the audited members")
   void soIsOneThatIsDownAtTheStart() throws IOException {
     try (Mongod primary = new Mongod(oneDir);
         Ports ports = new Ports()) {
@@ -76,7 +71,25 @@ class TwoServersIT {
       assertThat(HiddenMembers.addTo(shard, primary.settings).audited())
           .as("the audited members")
           .contains(down);
+      expectRefusalUnlessLeftOut(primary, shard, down, "cannot be read");
     }
+  }
+
+  private static void expectRefusalUnlessLeftOut(
+      Mongod primary, ShardLayout.Shard shard, String hidden, String cause) {
+    ShardLayout.Shard whole = HiddenMembers.addTo(shard, primary.settings);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> HiddenMembers.requireAudited(whole, primary.settings, primary.client))
+        .withMessageContainingAll(hidden, cause, "store.options.unaudited");
+
+    StoreSettings without =
+        new StoreSettings(
+            primary.settings.endpoints(), "test/", false, Map.of("unaudited", "a:1, " + hidden));
+    assertThat(HiddenMembers.addTo(shard, without)).isEqualTo(shard);
+    assertThat(HiddenMembers.requireAudited(shard, without, primary.client))
+        .singleElement()
+        .asString()
+        .contains(hidden, "is not audited");
   }
 
   /** Gives the set a hidden member, and returns the shard as its routers would list it. */

@@ -8,6 +8,7 @@ import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoDatabase;
+import io.ledgerwatch.api.kit.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.junit.jupiter.api.BeforeAll;
@@ -153,6 +155,13 @@ class ShardedMongoIT {
           }
         }
         Program.ledgerwatch(dir, login, "doctor", plan).expect(0);
+        try (Ports ports = new Ports();
+            MongoClient shard =
+                MongoClients.create(run.mongoUrl(String.join(",", members(run, 1))))) {
+          addHiddenMember(shard, "127.0.0.1:" + ports.getAsInt());
+          assertThat(Program.ledgerwatch(dir, login, "doctor", plan).expect(2))
+              .contains("has a hidden member", "clusterMonitor");
+        }
         Program.ledgerwatch(dir, login, "clean", plan, "--set", "store.prefix=ledgerwatch/")
             .expect(0);
         assertThat(cluster.getDatabase("ledgerwatch").listCollectionNames()).isEmpty();
@@ -242,6 +251,21 @@ class ShardedMongoIT {
     return IntStream.rangeClosed(1, 3)
         .mapToObj(i -> run.node("shard-" + shard + "-" + i).get("address").asString())
         .toList();
+  }
+
+  private static void addHiddenMember(MongoClient shard, String address) {
+    MongoDatabase admin = shard.getDatabase("admin");
+    BsonDocument config =
+        admin
+            .runCommand(BsonDocument.parse("{replSetGetConfig: 1}"), BsonDocument.class)
+            .getDocument("config");
+    config.put("version", new BsonInt32(config.getNumber("version").intValue() + 1));
+    config
+        .getArray("members")
+        .add(
+            BsonDocument.parse(
+                "{_id: 9, host: '%s', hidden: true, priority: 0, votes: 0}".formatted(address)));
+    admin.runCommand(new BsonDocument("replSetReconfig", config));
   }
 
   private static void addUser(MongoClient on, String roles) {
