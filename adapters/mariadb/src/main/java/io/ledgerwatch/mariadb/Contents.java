@@ -1,6 +1,7 @@
 package io.ledgerwatch.mariadb;
 
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.kit.Prefix;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
@@ -147,7 +148,9 @@ record Contents(Set<String> marked, Map<String, String> others, boolean hasNoPro
       foreign =
           "id < 0 OR id >= "
               + Keys.FIRST_STRAY
-              + " OR (CONVERT(body USING latin1) RLIKE '^[0-9]+( [0-9]+){0,5}$') IS NOT TRUE";
+              + " OR (CONVERT(body USING latin1) RLIKE '^"
+              + Prefix.RECEIPT
+              + "$') IS NOT TRUE";
     }
     return Sql.text(connection, "SELECT id FROM " + quoted + " WHERE " + foreign + " LIMIT 1")
         .map(id -> "the row with the id " + id);

@@ -31,8 +31,11 @@ public abstract class Prefix implements Names.Pages {
   private static final String HOLDER = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}";
   private static final String MARK = "ledgerwatch";
 
-  /** All that a run or a doctor puts in an account or a receipt. */
-  private static final Pattern NUMBERS = Pattern.compile("-?[0-9]+( [0-9]+){0,5}");
+  /** All that a run or a doctor puts in a receipt, as a pattern that SQL servers read too. */
+  public static final String RECEIPT = "[0-9]+( [0-9]+){0,5}";
+
+  /** A receipt, or an account's balance. */
+  private static final Pattern NUMBERS = Pattern.compile("-?" + RECEIPT);
 
   /** Long enough for several heartbeats of a live run. */
   private static final Duration QUIET = Duration.ofMillis(1500);

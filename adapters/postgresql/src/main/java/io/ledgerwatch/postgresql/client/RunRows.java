@@ -1,6 +1,7 @@
 package io.ledgerwatch.postgresql.client;
 
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.kit.Prefix;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
@@ -103,7 +104,7 @@ public record RunRows(List<FoundTable> tables, Optional<Long> accounts) {
     }
     return table.kind() == SqlTable.ACCOUNT
         ? "id >= 0 AND id < " + accounts.get()
-        : "id >= 0 AND id < " + Keys.FIRST_STRAY + " AND body ~ '^[0-9]+( [0-9]+){0,5}$'";
+        : "id >= 0 AND id < " + Keys.FIRST_STRAY + " AND body ~ '^" + Prefix.RECEIPT + "$'";
   }
 
   private static boolean hasRow(Connection connection, String from) throws SQLException {
