@@ -8,3 +8,12 @@
 - **A regression.** A model tester renamed an index after the run's first binlog was purged, and the run was inconclusive: every `RENAME` counted as a move. `LoggedTablePastTest` has that case.
 - **Test.** `columnsOfOneTypeAreToldApartByTheirFirstOrder`, `soAreThoseThatChangePlacesAndBack`, `ColumnOrderTest`.
 - **Cost.** For a table with such columns, each new feed lists the events from its start to the binlog's end once.
+
+## Swaps, and a start that is purged
+
+The replay gave up at a swap, and could not begin without the run's first binlog. One swap or move, read late, then left a sound run inconclusive, where 0.4.0 had passed it.
+
+- **Fix.** `TableStatement` now reads what a statement does to any table, so `ColumnOrder` follows copies and new names. Without the start, `KeptColumns` goes back from today: columns that no statement has placed or renamed since the rows were there, in today's order. They are fitted to the logged types, and count only if the id and the balance have one place each.
+- **Not chosen.** To assume the starting order wherever the later statements lead from it to today's. A move in the purged file that a later one undoes would fit too, and another column would be judged as the balance.
+- **Tests.** `aMoveAndASwapNeedNoBinlogOfTheRunsStart`, `ColumnOrderTest`, `KeptColumnsTest`. A real run with a purge, a killed auditor, a move and a swap was inconclusive before, and passes on both servers. With one balance changed in the copy it fails.
+- **Still open.** A statement that moves the id or the balance does not say where it was, nor does a `CREATE TABLE` with its own list of columns, as `pt-online-schema-change` writes. Only a reader that knew the order before the purge could tell.

@@ -17,6 +17,7 @@ import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.api.kit.LogFolder;
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.mariadb.cluster.TendedCluster;
 import io.ledgerwatch.mariadb.server.Database;
@@ -35,7 +36,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +53,7 @@ abstract class LedgersOnServers extends ReplicatedServers {
       "CREATE TABLE account (id bigint PRIMARY KEY, balance bigint);\nDELIMITER //\n";
   private static final String TWO_OF_A_TYPE =
       "(id bigint PRIMARY KEY, balance bigint, held bigint DEFAULT 7)";
+  private static final String OUR_EDIT = EDIT.replace("ledgerwatch", "our_run");
   private static final String TESTER = "tester@'127.0.0.1'";
 
   private Path dir;
@@ -593,30 +598,104 @@ abstract class LedgersOnServers extends ReplicatedServers {
     }
   }
 
+  @Test
+  void aMoveAndASwapNeedNoBinlogOfTheRunsStart() throws IOException {
+    assertEditsAreRead(
+        "(id bigint PRIMARY KEY, balance bigint NOT NULL, note text)",
+        () -> purge(0),
+        "ALTER TABLE our_run.account MODIFY note text FIRST",
+        "CREATE TABLE our_run.next LIKE our_run.account",
+        "ALTER TABLE our_run.next ADD fee int AFTER id",
+        "INSERT INTO our_run.next (id, balance) SELECT id, balance + 1 FROM our_run.account",
+        "RENAME TABLE our_run.account TO our_run.gone, our_run.next TO our_run.account",
+        "DROP TABLE our_run.gone");
+  }
+
+  @Test
+  void aSavedBinlogIsReadThoughItsTypesDoNotTellTheBalance() throws IOException {
+    Path saved = Files.createDirectory(dir.resolve("saved"));
+    StoreSettings plan =
+        withSetup("admin", "CREATE TABLE account (id bigint PRIMARY KEY, balance bigint NOT NULL);")
+            .withOptions(Map.of(LogFolder.OPTION, saved.toString()));
+    withOneAccount(
+        plan,
+        () -> {
+          long before = newest(0);
+          sql(0, "INSERT INTO our_run.marker VALUES (0, 'beat')", OUR_EDIT);
+          newest(1);
+          newest(2);
+          List<String> files = ask("SHOW BINARY LOGS");
+          String file = files.get(files.size() - 1);
+          Files.copy(
+              Path.of(ask("SELECT @@log_bin_basename").get(0)).resolveSibling(file),
+              saved.resolve(file));
+
+          List<String> found = new CopyOnWriteArrayList<>();
+          store
+              .abandonedLogs()
+              .orElseThrow()
+              .changes(
+                  KeyRange.single(3),
+                  before,
+                  page ->
+                      IntStream.range(0, page.size())
+                          .forEach(i -> found.add(new String(page.after().get(i), UTF_8))))
+              .join();
+
+          assertThat(found)
+              .as("the edit, from three members and the saved file")
+              .containsExactly("101", "101", "101", "101");
+        });
+  }
+
   /**
    * Changes a balance around each alteration of a setup's table, and only then reads the binlog.
    */
   void assertAnEditIsRead(String table, String... alterations) throws IOException {
-    StoreSettings plan = withSetup("admin", "CREATE TABLE account " + table + ";");
+    assertEditsAreRead(
+        table,
+        () -> {},
+        Stream.of(alterations)
+            .map(one -> "ALTER TABLE our_run.account " + one)
+            .toArray(String[]::new));
+  }
+
+  /** The same, around any statements, and after a first step. */
+  private void assertEditsAreRead(String table, Runnable first, String... statements)
+      throws IOException {
+    withOneAccount(
+        withSetup("admin", "CREATE TABLE account " + table + ";"),
+        () -> {
+          newest(1);
+          newest(2);
+          first.run();
+          long before = newest(0);
+          List<String> edits = new ArrayList<>(List.of(sql(0, OUR_EDIT) + " 100 101"));
+          for (String statement : statements) {
+            String gtid =
+                sql(
+                    0,
+                    product.either("SET system_versioning_alter_history = KEEP", "DO 0"),
+                    statement,
+                    OUR_EDIT);
+            edits.add(gtid + " " + (100 + edits.size()) + " " + (101 + edits.size()));
+          }
+
+          assertThat(history(0, before)).containsExactlyElementsOf(edits);
+        });
+  }
+
+  private interface Step {
+    void run() throws IOException;
+  }
+
+  private void withOneAccount(StoreSettings plan, Step step) throws IOException {
     adapter.claim(plan, NEEDS);
     store.close();
     store = adapter.open(plan);
     try {
       sql(0, "INSERT INTO our_run.account (id, balance) VALUES (3, 100)");
-      long before = newest(0);
-      String edit = EDIT.replace("ledgerwatch", "our_run");
-      List<String> edits = new ArrayList<>(List.of(sql(0, edit) + " 100 101"));
-      for (String alteration : alterations) {
-        String gtid =
-            sql(
-                0,
-                product.either("SET system_versioning_alter_history = KEEP", "DO 0"),
-                "ALTER TABLE our_run.account " + alteration,
-                edit);
-        edits.add(gtid + " " + (100 + edits.size()) + " " + (101 + edits.size()));
-      }
-
-      assertThat(history(0, before)).containsExactlyElementsOf(edits);
+      step.run();
     } finally {
       adapter.remove(plan);
     }

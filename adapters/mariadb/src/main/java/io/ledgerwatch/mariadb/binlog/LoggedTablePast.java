@@ -1,5 +1,6 @@
 package io.ledgerwatch.mariadb.binlog;
 
+import io.ledgerwatch.mariadb.binlog.TableChange.Table;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.StartNote;
 import io.ledgerwatch.sql.Connections;
@@ -7,12 +8,14 @@ import io.ledgerwatch.sql.SqlTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
  * A table's past around a place in a binlog, from the statements that altered it. Such a statement
- * says where a column goes and not where it was, so they are followed from the run's start.
+ * says where a column goes and not where it was, so they are followed from the run's start, if the
+ * binlog still has that.
  */
 record LoggedTablePast(
     Connections connections, Database database, SqlTable table, CommitReader.Place rows)
@@ -29,6 +32,9 @@ record LoggedTablePast(
   private static final Pattern ADDITION = Pattern.compile("(?i)\\bADD" + OF_A_COLUMN);
   private static final Pattern REMOVAL = Pattern.compile("(?i)\\bDROP" + OF_A_COLUMN);
 
+  /** The alterations before the rows, from the run's start or as far back as the binlog reaches. */
+  private record Before(List<String> statements, boolean fromTheStart) {}
+
   @Override
   public List<Column> now() {
     return connections.call(on -> Column.all(on, database, database.label(table)));
@@ -44,28 +50,41 @@ record LoggedTablePast(
   /** True, too, if the binlog no longer reaches back to the run's start. */
   @Override
   public boolean reorderedBefore() {
-    return sinceStart().map(this::mayReorder).orElse(true);
+    Before before = before();
+    return !before.fromTheStart || mayReorder(before.statements);
   }
 
   @Override
   public Optional<List<String>> orderThen() {
-    Optional<ColumnOrder> start =
-        atStart().map(StartingColumns::keys).filter(keys -> !keys.isEmpty()).map(ColumnOrder::new);
-    return sinceStart()
-        .flatMap(
-            statements -> {
-              Optional<ColumnOrder> order = start;
-              for (String statement : statements) {
-                order =
-                    order.flatMap(
-                        known -> known.after(statement, database.name(), database.label(table)));
-              }
-              return order.map(ColumnOrder::keys);
-            });
+    Before before = before();
+    Map<Table, ColumnOrder> known =
+        atStart()
+            .map(StartingColumns::keys)
+            .filter(keys -> before.fromTheStart && !keys.isEmpty())
+            .map(keys -> Map.of(name(), new ColumnOrder(keys)))
+            .orElse(Map.of());
+    return ColumnOrder.after(known, TableStatement.changes(before.statements), name())
+        .map(ColumnOrder::keys);
   }
 
-  /** The alterations from the run's start to the rows, if the binlog reaches back so far. */
-  private Optional<List<String>> sinceStart() {
+  @Override
+  public Optional<List<Integer>> placesThen(
+      List<String> logged, List<Column> now, List<Integer> wanted) {
+    return KeptColumns.of(
+            TableStatement.changes(before().statements), TableStatement.changes(since()), name())
+        .flatMap(kept -> kept.places(logged, now, wanted));
+  }
+
+  @Override
+  public boolean reorderedSince() {
+    return mayReorder(since());
+  }
+
+  private Table name() {
+    return new Table(database.name(), database.label(table));
+  }
+
+  private Before before() {
     List<String> files = connections.call(Binlog::files);
     List<String> between = new ArrayList<>();
     long end = rows.offset();
@@ -74,22 +93,21 @@ record LoggedTablePast(
       Collections.reverse(statements);
       for (String statement : statements) {
         if (StartNote.COLUMNS.isMadeBy(statement, database)) {
-          return Optional.of(between);
+          return new Before(between, true);
         }
         between.add(0, statement);
       }
     }
-    return Optional.empty();
+    return new Before(between, false);
   }
 
-  @Override
-  public boolean reorderedSince() {
+  private List<String> since() {
     List<String> since = alterations(rows.file(), rows.offset(), Long.MAX_VALUE);
     List<String> files = connections.call(Binlog::files);
     for (String file : files.subList(files.indexOf(rows.file()) + 1, files.size())) {
       since.addAll(alterations(file, FILE_START, Long.MAX_VALUE));
     }
-    return mayReorder(since);
+    return since;
   }
 
   /** Additions alone keep the order of the other columns, and so do removals alone. */

@@ -127,7 +127,7 @@ public record RowShape(
   /**
    * Types cannot tell two columns of one type apart, and such columns may have changed places, even
    * there and back. So today's order holds only if no statement since the rows may have changed it.
-   * Otherwise the statements before them tell the order.
+   * Otherwise the statements before them tell the order, or else those since.
    */
   private static List<List<Integer>> byTypes(
       List<String> logged, List<Column> now, List<Integer> wanted, TablePast past) {
@@ -149,11 +149,9 @@ public record RowShape(
     }
     return past.orderThen()
         .map(keys -> inOrder(new ColumnOrder(keys), logged, now, wanted))
-        .orElseGet(
-            () ->
-                atStart.size() != 1 || past.reorderedBefore()
-                    ? onlyIfUnique(asToday, logged)
-                    : atStart);
+        .or(() -> Optional.of(atStart).filter(ways -> ways.size() == 1 && !past.reorderedBefore()))
+        .or(() -> past.placesThen(logged, now, wanted).map(List::of))
+        .orElseGet(() -> onlyIfUnique(asToday, logged));
   }
 
   /** The ways in which the id and the value each have a type that no other column has. */

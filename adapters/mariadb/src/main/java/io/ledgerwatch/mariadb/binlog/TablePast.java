@@ -25,4 +25,10 @@ public interface TablePast {
   default Optional<List<String>> orderThen() {
     return Optional.empty();
   }
+
+  /** Where some of today's columns were in those rows, if the statements since leave one way. */
+  default Optional<List<Integer>> placesThen(
+      List<String> logged, List<Column> now, List<Integer> wanted) {
+    return Optional.empty();
+  }
 }

@@ -2,7 +2,9 @@ package io.ledgerwatch.mariadb.binlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.testing.KnownIssue;
+import io.ledgerwatch.mariadb.binlog.TableChange.Table;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ColumnOrderTest {
+  private static final String SWAP = "RENAME TABLE bank.t TO bank.gone, bank.next TO bank.t";
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -28,28 +32,40 @@ class ColumnOrderTest {
           CREATE TABLE bank.next LIKE bank.t                                           | a b c
           RENAME TABLE bank.other TO bank.gone, bank.next TO bank.t                    |
           use `bank`; ALTER TABLE next RENAME t                                        |
-          CREATE OR REPLACE TABLE bank.t (b int)                                       |
+          CREATE OR REPLACE TABLE bank.t (b int, `key` int, KEY (b)) COMMENT 'x', a=1  | b key
+          CREATE TABLE IF NOT EXISTS bank.t (b int)                                    |
+          CREATE OR REPLACE TABLE bank.t (b int) SELECT 1 AS a                         |
+          SET STATEMENT a = 1 FOR ALTER TABLE bank.t DROP a                            |
           """)
-  void aStatementGivesTheNextOrderUnlessItReplacesTheTable(
+  void aStatementGivesTheNextOrderUnlessAnUnknownTableTakesThePlace(
       String statement, @Nullable String next) {
-    assertThat(order("a b c").after(statement, "bank", "t"))
-        .isEqualTo(Optional.ofNullable(next).map(ColumnOrderTest::order));
+    assertThat(after(statement)).isEqualTo(Optional.ofNullable(next).map(ColumnOrderTest::order));
   }
 
   @Test
-  @KnownIssue(
-      value = "the order of columns is not followed into a table that is swapped in",
-      failsWith = "the order after the swap")
   void aCopyThatIsSwappedInKeepsTheOrder() {
-    Optional<ColumnOrder> swapped =
-        order("a b c")
-            .after("CREATE TABLE bank.next LIKE bank.t", "bank", "t")
-            .flatMap(
-                same ->
-                    same.after(
-                        "RENAME TABLE bank.t TO bank.gone, bank.next TO bank.t", "bank", "t"));
+    assertThat(after("CREATE TABLE bank.next LIKE bank.t", SWAP))
+        .as("the order after the swap")
+        .contains(order("a b c"));
+  }
 
-    assertThat(swapped).as("the order after the swap").contains(order("a b c"));
+  @Test
+  void theOrderIsFollowedThroughTwoSwaps() {
+    assertThat(
+            after(
+                "use `bank`; CREATE TABLE `next` (a int, b decimal(9, 2), c int, PRIMARY KEY (a))",
+                "ALTER TABLE bank.next MODIFY a int AFTER b",
+                SWAP,
+                "create /* a tool */ table bank.next like bank.t",
+                "ALTER TABLE bank.t RENAME TO bank.former",
+                "ALTER TABLE bank.next ADD d int FIRST, RENAME bank.t"))
+        .contains(order("d b a c"));
+  }
+
+  private static Optional<ColumnOrder> after(String... statements) {
+    Table table = new Table("bank", "t");
+    return ColumnOrder.after(
+        Map.of(table, order("a b c")), TableStatement.changes(List.of(statements)), table);
   }
 
   private static ColumnOrder order(String names) {
