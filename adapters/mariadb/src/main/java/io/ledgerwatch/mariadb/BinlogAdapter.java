@@ -346,6 +346,30 @@ abstract class BinlogAdapter implements StoreAdapter {
     dropLedger(settings, true);
     Contents contents = contents(settings);
     onSchema(settings, (schema, on) -> schema.remove(on, contents));
+    dropUnlistedLogins(settings);
+  }
+
+  /**
+   * One that several members have came down the binlog, and goes the same way. A member that lags
+   * is left out, as it may have yet to apply a grant to that login.
+   */
+  private void dropUnlistedLogins(StoreSettings settings) {
+    SetupLogin login = new SetupLogin(plain(settings), List.of());
+    long holders = onEach(settings, login::accountsOn).filter(any -> !any.isEmpty()).count();
+    if (holders > 1) {
+      onSchema(settings, (schema, on) -> login.dropFrom(on, true));
+    }
+    if (holders > 0) {
+      for (MariaServer member : arrangement(settings).caughtUp()) {
+        onMember(
+            settings,
+            member,
+            on -> {
+              login.dropFrom(on, false);
+              return true;
+            });
+      }
+    }
   }
 
   @Override
@@ -354,9 +378,23 @@ abstract class BinlogAdapter implements StoreAdapter {
     if (!settings.endpoints().isEmpty()) {
       remains.addAll(
           onMember(settings, first(settings), new MariaSchema(plain(settings))::remains));
+      MariaServer.all(product, settings)
+          .forEach(member -> remains.addAll(logins(settings, member)));
     }
     remains.add("The run's commits stay in each node's binlog until that expires.");
     return remains;
+  }
+
+  private List<String> logins(StoreSettings settings, MariaServer member) {
+    String stays =
+        "But a setup's locked login %s stays on %s. Clean again as an administrator, once that member takes changes and no object has this definer.";
+    try {
+      return member.once(QUICK, new SetupLogin(plain(settings), List.of())::accountsOn).stream()
+          .map(account -> stays.formatted(account, member.endpoint()))
+          .toList();
+    } catch (StoreException down) {
+      return List.of();
+    }
   }
 
   @Override

@@ -33,6 +33,7 @@ record SetupLogin(Database database, List<MariaServer> unloggedOn) {
           + " ALTER ROUTINE, CREATE TEMPORARY TABLES /*M! , DELETE HISTORY */";
 
   private static final Duration LIMIT = Duration.ofMinutes(1);
+  private static final int READ_ONLY = 1290;
   private static final String UNLOGGED = "SET SESSION sql_log_bin = OFF";
   private static final String TAKES_NO_CHANGE =
       "SHOW VARIABLES WHERE variable_name = 'super_read_only' AND value = 'ON'";
@@ -161,13 +162,50 @@ record SetupLogin(Database database, List<MariaServer> unloggedOn) {
     send(connection, "DROP USER IF EXISTS " + account(host(connection)));
   }
 
+  /**
+   * Those that a member has, for any host, if it shows them to this session. The list cannot say: a
+   * setup may drop that, and it goes though a member takes no change.
+   */
+  List<String> accountsOn(Connection member) throws SQLException {
+    return Sql.list(
+        member,
+        row -> row.getString(1),
+        "SELECT DISTINCT grantee FROM information_schema.user_privileges WHERE grantee LIKE ?",
+        "'" + user() + "'@%");
+  }
+
+  /**
+   * Drops all of {@link #accountsOn}, as far as this session may. A view with no definer would fail
+   * the user's dumps, so one that is still a definer stays.
+   */
+  void dropFrom(Connection member, boolean logged) throws SQLException {
+    List<String> accounts = accountsOn(member);
+    if (accounts.isEmpty()
+        || new Catalog(database)
+            .entries(member).stream().anyMatch(entry -> entry.definer().startsWith(user()))) {
+      return;
+    }
+    for (String account : accounts) {
+      try {
+        if (logged) {
+          Sql.execute(member, "DROP USER IF EXISTS " + account);
+        } else {
+          sendUnlogged(member, "DROP USER IF EXISTS " + account);
+        }
+      } catch (SQLException e) {
+        if (e.getErrorCode() != READ_ONLY && !MariaSetup.DENIED.contains(e.getErrorCode())) {
+          throw e;
+        }
+      }
+    }
+  }
+
   /** Filters judge it by the current database. */
   private void change(Connection source, String statement) throws SQLException {
     Sql.execute(source, "USE " + database.quoted());
     send(source, statement);
   }
 
-  /** A member that has come to take no change at all keeps its locked login. */
   private void send(Connection source, String statement) throws SQLException {
     if (unloggedOn.isEmpty()) {
       Sql.execute(source, statement);
@@ -176,12 +214,17 @@ record SetupLogin(Database database, List<MariaServer> unloggedOn) {
       member.once(
           LIMIT,
           on -> {
-            if (Sql.text(on, TAKES_NO_CHANGE).isEmpty()) {
-              Sql.execute(on, UNLOGGED);
-              Sql.execute(on, statement);
-            }
+            sendUnlogged(on, statement);
             return true;
           });
+    }
+  }
+
+  /** A member that has come to take no change at all keeps its locked login. */
+  private static void sendUnlogged(Connection member, String statement) throws SQLException {
+    if (Sql.text(member, TAKES_NO_CHANGE).isEmpty()) {
+      Sql.execute(member, UNLOGGED);
+      Sql.execute(member, statement);
     }
   }
 

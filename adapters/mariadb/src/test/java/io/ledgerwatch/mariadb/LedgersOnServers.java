@@ -266,6 +266,17 @@ abstract class LedgersOnServers extends ReplicatedServers {
   }
 
   @Test
+  void aLoginThatNoListNamesAnyMoreIsReportedAndRemoved() throws IOException {
+    StoreSettings plan = finished(withSetup("admin", ACCOUNTS + "CREATE VIEW report AS SELECT 1"));
+    change("DROP DATABASE our_run");
+
+    assertThat(adapter.remains(plan)).anyMatch(line -> line.contains("login 'ledgerwatch_"));
+    adapter.remove(plan);
+    assertThat(adapter.remains(plan)).noneMatch(line -> line.contains("login"));
+    assertNothingIsLeft();
+  }
+
+  @Test
   void aListWithNoStampsIsStillRemoved() throws IOException {
     StoreSettings plan = as("admin");
     adapter.claim(plan, NEEDS);

@@ -137,6 +137,11 @@ final class SchemaClaim implements AutoCloseable {
           if (isMarked(connection)) {
             requireQuiet(connection);
           }
+          schema.begin(connection);
+          if (!isMarked(connection)) {
+            schema.dropUnused(connection);
+          }
+          Sql.execute(connection, "COMMIT");
           return true;
         });
     Set<String> held = new TreeSet<>();
@@ -144,14 +149,14 @@ final class SchemaClaim implements AutoCloseable {
     requireNoneHeld(held);
   }
 
-  /** Sentences for the user on the tables that {@link #remove} has left. */
+  /** Sentences for the user on what {@link #remove} has left. */
   List<String> remains() {
     return onPrimary(connection -> relations(connection).stream().filter(OURS::contains).count())
             > 0
         ? List.of(
             "The three tables stay in %s: they are yours, or something of yours is in them or uses them."
                 .formatted(description()))
-        : List.of();
+        : onPrimary(schema::remains);
   }
 
   @Override

@@ -10,7 +10,9 @@ import static io.ledgerwatch.postgresql.TestCluster.ADAPTER;
 import static io.ledgerwatch.postgresql.TestCluster.NEEDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
@@ -18,6 +20,7 @@ import io.ledgerwatch.api.Transactions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -76,9 +79,7 @@ class LedgerRoleTest extends OnASharedServer {
 
   private static StoreSettings settings(String login, Style style, String setup)
       throws IOException {
-    String user = Files.writeString(dir.resolve(login), login).toString();
-    return OwnLedger.settings(server.settings("run"), dir, style, setup)
-        .withOptions(Map.of("user_file", user));
+    return OwnLedger.settings(withNoSetup(login), dir, style, setup);
   }
 
   @ParameterizedTest
@@ -348,6 +349,45 @@ class LedgerRoleTest extends OnASharedServer {
     } finally {
       ADAPTER.remove(other);
     }
+  }
+
+  @Test
+  void aLoginThatDoesNotInheritIsToldSo() throws Exception {
+    server.execute(
+        "ALTER ROLE postgres NOINHERIT; REVOKE %s FROM postgres; GRANT %1$s TO postgres"
+            .formatted(STANDING));
+    StoreSettings settings = settings(PLAIN, Style.RELATIVE, TABLE);
+    try {
+      Throwable refusal = catchThrowable(() -> ADAPTER.claim(settings, NEEDS));
+
+      assertThat(refusal).hasMessageContaining("postgres does not inherit");
+      server.execute(refusal.getMessage().replaceFirst(".*: ", ""));
+      paysAndCannotAlterMood();
+    } finally {
+      server.execute("ALTER ROLE postgres INHERIT");
+    }
+  }
+
+  @Test
+  void whatOneLoginCannotRemoveIsNamedAndGoesWithTheOthersClean() throws IOException {
+    for (String login : List.of(PLAIN, SUPERUSER)) {
+      ADAPTER.claim(withNoSetup(login), NEEDS);
+      ADAPTER.prepareCheck(
+          withNoSetup(login), new CheckQuery("c", "select random()", Duration.ofMinutes(1)));
+      ADAPTER.release(withNoSetup(login));
+    }
+
+    ADAPTER.remove(withNoSetup(PLAIN));
+    assertThat(String.join(" ", ADAPTER.remains(withNoSetup(PLAIN))))
+        .contains("the schema \"run\" stays", "role admin", "the role ledgerwatch_");
+
+    ADAPTER.remove(withNoSetup(SUPERUSER));
+    assertThat(ADAPTER.remains(withNoSetup(PLAIN))).isEmpty();
+  }
+
+  private static StoreSettings withNoSetup(String login) throws IOException {
+    String user = Files.writeString(dir.resolve(login), login).toString();
+    return server.settings("run").withOptions(Map.of("user_file", user));
   }
 
   private static void paysAndCannotAlterMood() throws IOException {

@@ -96,10 +96,7 @@ public record LedgerRole(SchemaNames layout) {
     String need = "it must run as a role that can change nothing of yours, and ";
     Optional<String> granted = granted(connection);
     if (granted.isEmpty()) {
-      throw refusal.apply(
-          need
-              + "%s may drop any replication slot. A superuser can make one: %s"
-                  .formatted(login, statements(login)));
+      throw refusal.apply(need + whyNone(connection, login));
     }
     String role = granted.get();
     Optional<String> right =
@@ -118,6 +115,36 @@ public record LedgerRole(SchemaNames layout) {
     }
     Sql.execute(connection, "SET LOCAL ROLE " + login);
     onEach(connection, lent, "REVOKE CREATE ON %s FROM " + role);
+  }
+
+  /** The login reads the role's tables and calls its functions, so it must inherit its rights. */
+  private String whyNone(Connection connection, String login) throws SQLException {
+    String member =
+        "SELECT rolname FROM pg_roles WHERE rolname IN (?, ?) AND pg_has_role(oid, 'MEMBER')";
+    Optional<String> role = Sql.text(connection, member, layout.runName(), STANDING);
+    if (role.isEmpty()) {
+      return "%s may drop any replication slot. A superuser can make one: %s"
+          .formatted(login, statements(login));
+    }
+    return "%s does not inherit that role's rights. A superuser can change that: %s"
+        .formatted(
+            login,
+            inheritsByGrant(connection)
+                ? "GRANT %s TO %s WITH INHERIT TRUE".formatted(role.get(), login)
+                : "ALTER ROLE " + login + " INHERIT");
+  }
+
+  private static boolean inheritsByGrant(Connection connection) throws SQLException {
+    return connection.getMetaData().getDatabaseMajorVersion() >= 16;
+  }
+
+  /** A sentence for the user, if a run made the role and it is still there. */
+  Optional<String> remains(Connection connection) throws SQLException {
+    return ofRun().wasMadeHere(connection)
+        ? Optional.of(
+            "But the role %s stays, as it is in use or this login may not drop it."
+                .formatted(layout.runName()))
+        : Optional.empty();
   }
 
   /** Takes back what the role was given, and drops it if it was made here and owns nothing. */
@@ -150,7 +177,12 @@ public record LedgerRole(SchemaNames layout) {
   /** A superuser's may read any row and any statistic, as its login could. */
   private void make(Connection connection) throws SQLException {
     ofRun().make(connection, loginHas(connection, "rolsuper") ? "BYPASSRLS" : "");
-    Sql.execute(connection, "GRANT " + layout.runName() + " TO CURRENT_USER");
+    Sql.execute(
+        connection,
+        "GRANT "
+            + layout.runName()
+            + " TO CURRENT_USER"
+            + (inheritsByGrant(connection) ? " WITH INHERIT TRUE" : ""));
     String mayGrant = "SELECT 1 WHERE pg_has_role(?, 'MEMBER WITH ADMIN OPTION')";
     for (String reader : List.of("pg_read_all_data", "pg_monitor")) {
       if (Sql.text(connection, mayGrant, reader).isPresent()) {

@@ -5,6 +5,7 @@ import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -160,7 +161,6 @@ public record PostgresSchema(SchemaNames layout) {
    * @return as {@link RunRows#delete}
    */
   public List<String> drop(Connection connection) throws SQLException {
-    String schema = SchemaNames.quote(layout.schema());
     CheckFunction.dropAll(connection, layout);
     new Inventory(layout).drop(connection);
     Sql.execute(connection, "DROP PROCEDURE IF EXISTS " + Write.signature(layout));
@@ -179,14 +179,46 @@ public record PostgresSchema(SchemaNames layout) {
         comment(connection, SqlTable.MARKER, unmarked(connection, SqlTable.MARKER));
       }
     }
-    new LedgerRole(layout).drop(connection);
-    String used =
-        "SELECT 1 FROM pg_depend"
-            + " WHERE refclassid = 'pg_namespace'::regclass AND refobjid = to_regnamespace(?)";
-    if (madeSchema(connection) && Sql.text(connection, used, schema).isEmpty()) {
-      Sql.execute(connection, "DROP SCHEMA " + schema);
-    }
+    dropUnused(connection);
     return held;
+  }
+
+  /**
+   * Drops the role and the schema, if a run made them and nothing needs them. They can outlast the
+   * tables, if one login made or granted what another may not undo.
+   */
+  public void dropUnused(Connection connection) throws SQLException {
+    new LedgerRole(layout).drop(connection);
+    if (madeSchema(connection) && anyObject(connection).isEmpty()) {
+      Sql.tries(
+          connection,
+          "DROP SCHEMA " + SchemaNames.quote(layout.schema()),
+          PostgresSetup.DENIED::equals);
+    }
+  }
+
+  /** Sentences for the user on what {@link #dropUnused} has left. */
+  public List<String> remains(Connection connection) throws SQLException {
+    List<String> stays = new ArrayList<>();
+    if (madeSchema(connection)) {
+      stays.add(
+          "But the schema %s stays, as %s."
+              .formatted(
+                  SchemaNames.quote(layout.schema()),
+                  anyObject(connection)
+                      .map(object -> "it has the " + object.replaceAll("\\p{Cntrl}", "?"))
+                      .orElse("this login may not drop it")));
+    }
+    new LedgerRole(layout).remains(connection).ifPresent(stays::add);
+    return stays;
+  }
+
+  private Optional<String> anyObject(Connection connection) throws SQLException {
+    return Sql.text(
+        connection,
+        "SELECT pg_describe_object(classid, objid, 0) FROM pg_depend"
+            + " WHERE refclassid = 'pg_namespace'::regclass AND refobjid = to_regnamespace(?)",
+        SchemaNames.quote(layout.schema()));
   }
 
   /** A publication of the schema was made for these tables, if they came with the schema. */
