@@ -4,6 +4,9 @@
 
 **Cause.** That backup lacks the run's publication and slot. `Renewal` begins a new history only while the publication, or the run's line in a comment, shows that the run goes on; otherwise nobody would drop the new slot. A follower's tables never get that comment.
 
-**Open.** No fix was tried. The run's mark reaches a follower as a row, and could be that sign, unless it is among the skipped commits.
+**Fix.** On a follower, markers that change within 1.5 s show that the run goes on. It is the sign by which a run already tells that another is using the tables.
+The audit then reaches the subscriber's rows, and [what it has lost](restored-borrower-bounded-late.md).
 
-**Test.** One in `Release18Test`, which is expected to fail.
+**Not covered.** A backup from before any run has no heartbeat's row, and a subscriber passes over updates of a row that it lacks. That is [the emptied replica](emptied-replica-gets-no-finding.md).
+
+**Test.** One in `Release18Test`. As it was first written it asked for a new history with no sign of a live run. It now requires none then, and one once heartbeats arrive.

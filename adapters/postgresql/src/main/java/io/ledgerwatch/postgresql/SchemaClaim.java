@@ -45,9 +45,6 @@ final class SchemaClaim implements AutoCloseable {
 
   private static final String FAILURE = "cannot use PostgreSQL";
 
-  /** Long enough for several heartbeats of a live run. */
-  private static final String QUIET = "SELECT pg_sleep(1.5)";
-
   /** Every table, view and sequence in a schema, with its columns. */
   private static final String RELATIONS =
       "SELECT format('%s(%s)', relname, "
@@ -358,10 +355,7 @@ final class SchemaClaim implements AutoCloseable {
   }
 
   private void requireQuiet(Connection connection) throws SQLException {
-    String markers = "SELECT string_agg(body, '' ORDER BY id) FROM " + layout.name(SqlTable.MARKER);
-    Optional<String> before = Sql.text(connection, markers);
-    Sql.execute(connection, QUIET);
-    if (!before.equals(Sql.text(connection, markers))) {
+    if (schema.getsHeartbeats(connection)) {
       throw new IllegalArgumentException(
           "another run is using " + description() + "; stop it, or choose another store.prefix");
     }

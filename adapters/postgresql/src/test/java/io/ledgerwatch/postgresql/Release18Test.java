@@ -14,10 +14,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
+import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
-import io.ledgerwatch.testing.KnownIssue;
 import io.ledgerwatch.testing.Postgresql18;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -26,6 +26,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -138,24 +140,38 @@ class Release18Test {
 
   /** So it is after a restore from a backup that is older than the run. */
   @Test
-  @KnownIssue(
-      value = "nothing on such a follower says that the run goes on, so no history is begun",
-      failsWith = "(?s)its history].*not to contain:\\s+\"to begin a new history")
-  void aFollowerThatHasLostThePublicationAndTheSlotGetsANewHistory() throws Exception {
+  void aFollowerThatHasLostThePublicationAndTheSlotGetsANewHistoryWhileHeartbeatsArrive()
+      throws Exception {
     StoreSettings settings = followerWith("int8");
     ADAPTER.claimFollower(settings);
     try (Bank follower = new Bank(ADAPTER.openFollower(settings))) {
       long start = follower.newest("primary");
-      String name = SharedServer.runName(settings);
-      Sql.execute(subscriber, "DROP PUBLICATION " + name);
-      new Slot(name).drop(subscriber);
+      Publication publication = new Publication(SharedServer.runName(settings));
+      Sql.execute(subscriber, "INSERT INTO int8.marker VALUES (0, '')");
+      publication.drop(subscriber);
+      new Slot(publication.name()).drop(subscriber);
 
-      assertThat(String.valueOf(catchThrowable(() -> follower.changes("primary", start))))
-          .as("its history")
-          .doesNotContain("to begin a new history");
+      // The run may have ended, and then nobody would drop another.
+      soon().until(() -> refusal(follower, start).contains("or its heartbeats to arrive"));
+      assertThat(publication.exists(subscriber)).isFalse();
+
+      soon()
+          .until(
+              () -> {
+                Future<String> read = CompletableFuture.supplyAsync(() -> refusal(follower, start));
+                while (!read.isDone()) {
+                  Sql.execute(subscriber, "UPDATE int8.marker SET body = random()");
+                  Sql.execute(subscriber, "SELECT pg_sleep(0.05)");
+                }
+                return publication.exists(subscriber);
+              });
     } finally {
       ADAPTER.releaseFollower(settings);
     }
+  }
+
+  private static String refusal(Bank follower, long after) {
+    return String.valueOf(catchThrowable(() -> follower.changes("primary", after)));
   }
 
   @Test

@@ -125,6 +125,19 @@ public record PostgresSchema(SchemaNames layout) {
         : Optional.empty();
   }
 
+  /** Whether a run's heartbeats arrive. With none, it waits long enough for several. */
+  public boolean getsHeartbeats(Connection connection) throws SQLException {
+    String markers = "SELECT string_agg(body, '' ORDER BY id) FROM " + layout.name(SqlTable.MARKER);
+    Optional<String> before = Sql.text(connection, markers);
+    for (int look = 0; look < 15; look++) {
+      Sql.execute(connection, "SELECT pg_sleep(0.1)");
+      if (!before.equals(Sql.text(connection, markers))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public void mark(Connection connection, Mark mark) throws SQLException {
     String rest = unmarked(connection, SqlTable.MARKER);
     String line = (mark.inUse ? IN_USE : FREE) + ACCOUNTS + mark.accounts;

@@ -108,12 +108,13 @@ final class Renewal {
       return primary.call(
           PostgresServer.USUAL,
           on -> {
+            boolean fed = isFedByALiveRun(on);
             new PostgresSchema(layout).begin(on);
             slot.lock(on);
             Publication.State state = publication.state(on, layout);
             boolean lost = state.origin().start() < unread;
             boolean due = lost || !state.breach().isEmpty();
-            Optional<String> lack = due ? obstacle(on) : Optional.empty();
+            Optional<String> lack = due ? obstacle(on, fed) : Optional.empty();
             if (due && lack.isEmpty()) {
               begin(on, state.origin(), known, !lost && goesOn(on, state) ? "" : cause);
             }
@@ -131,9 +132,20 @@ final class Renewal {
         || new PostgresSchema(layout).mark(on).filter(PostgresSchema.Mark::inUse).isPresent();
   }
 
-  private Optional<String> obstacle(Connection on) throws SQLException {
-    if (!isInUse(on)) {
-      return Optional.of("needs its publication, or its line in the comment on marker");
+  /**
+   * A follower's tables get no comment, so once a restore has taken the publication, only the
+   * heartbeats show that the run goes on.
+   */
+  private boolean isFedByALiveRun(Connection on) throws SQLException {
+    return isFollower() && !isInUse(on) && new PostgresSchema(layout).getsHeartbeats(on);
+  }
+
+  private Optional<String> obstacle(Connection on, boolean fed) throws SQLException {
+    if (!fed && !isInUse(on)) {
+      return Optional.of(
+          isFollower()
+              ? "needs its publication, or its heartbeats to arrive there"
+              : "needs its publication, or its line in the comment on marker");
     }
     if (!Sql.text(on, "SHOW wal_level").equals(Optional.of("logical"))) {
       return Optional.of("needs wal_level = logical");
