@@ -31,6 +31,7 @@ final class Effects {
     }
     return ofGoingBack(cause, effect)
         || ofALapse(cause, effect)
+        || ofARestoredFollower(cause, effect)
         || (cause.is(Kind.LOST_HISTORY)
             ? ofALoss(cause, effect) || ofALendersLoss(setting, cause, effect)
             : inAGap(setting, cause, effect)
@@ -95,6 +96,13 @@ final class Effects {
         && !effect.is(Kind.LOST_HISTORY)
         && !effect.is(Kind.DAMAGED_ROW)
         && effect.anomaly().badAt() <= lapse.shownThrough();
+  }
+
+  /** It applies later commits to rows that are outdated or absent, and so gets those wrong too. */
+  private static boolean ofARestoredFollower(Event cause, Event effect) {
+    return cause.exhibit() instanceof Exhibit.Vanished
+        && !(effect.exhibit() instanceof Exhibit.Vanished)
+        && cause.copies().equals(effect.copies());
   }
 
   /** The store may have gone back between two answers, or between one copy's and the others'. */

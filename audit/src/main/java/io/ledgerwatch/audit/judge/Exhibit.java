@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Exhibit.Loss.class, name = "loss"),
   @JsonSubTypes.Type(value = Exhibit.ShardLoss.class, name = "shards"),
   @JsonSubTypes.Type(value = Exhibit.Lapse.class, name = "lapse"),
+  @JsonSubTypes.Type(value = Exhibit.Vanished.class, name = "vanished"),
   @JsonSubTypes.Type(value = Exhibit.Survivor.class, name = "survivor"),
   @JsonSubTypes.Type(value = Exhibit.Retraction.class, name = "retraction"),
   @JsonSubTypes.Type(value = Exhibit.Unkept.class, name = "bookkeeping"),
@@ -832,6 +833,38 @@ public sealed interface Exhibit {
     public long fullness() {
       long known = (position > 0 && startKnown ? 4L : 0) | (whole ? 2 : 0) | (lost.exact() ? 1 : 0);
       return known << 60 | lost.transfers() << 8 | reached.size();
+    }
+  }
+
+  /**
+   * The earliest transfer that a follower's slots lack, though the audit had passed it there.
+   *
+   * @param through where that transfer was, or else a later position
+   * @param isTheFirst whether it was just there, and the follower can lack no earlier one
+   * @param wrongAt where the follower was first found wrong
+   * @param reached what that transfer's slot has reached on the follower
+   * @param passed a position that the follower had passed, by its heartbeat
+   * @param witnessReached what the slot has reached on a member
+   */
+  record Vanished(
+      String copy,
+      Transfer first,
+      long through,
+      boolean isTheFirst,
+      long wrongAt,
+      long reached,
+      long passed,
+      String witness,
+      long witnessReached)
+      implements Exhibit {
+    @Override
+    public String subject() {
+      return "vanished from " + copy;
+    }
+
+    @Override
+    public long fullness() {
+      return (isTheFirst ? Long.MAX_VALUE : 0) - through;
     }
   }
 

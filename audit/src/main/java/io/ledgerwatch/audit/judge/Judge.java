@@ -55,6 +55,8 @@ public final class Judge {
       return ShardRule.anomalies(setting, shards);
     } else if (exhibit instanceof Exhibit.Lapse lapse) {
       return LapseRule.anomalies(setting, lapse);
+    } else if (exhibit instanceof Exhibit.Vanished vanished) {
+      return VanishedRule.anomalies(vanished);
     } else if (exhibit instanceof Exhibit.Survivor survivor) {
       return SurvivorRule.anomalies(survivor);
     } else if (exhibit instanceof Exhibit.Loss loss) {

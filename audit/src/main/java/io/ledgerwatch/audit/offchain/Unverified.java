@@ -108,7 +108,8 @@ public final class Unverified {
     return new Unverified(intents, slots, verified, page, toldLate, kept);
   }
 
-  private static Map<Long, Long> floors(Join.State verified) {
+  /** For each stream, the sequence number below which all is verified. */
+  public static Map<Long, Long> floors(Join.State verified) {
     Map<Long, Long> floors = verified.floors();
     verified.retired().keySet().forEach(stream -> floors.put(stream, Long.MAX_VALUE));
     return floors;

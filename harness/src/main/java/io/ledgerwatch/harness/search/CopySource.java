@@ -144,6 +144,11 @@ record CopySource(
             audit.scope(), withAccounts ? SLOW : QUICK, Present.read(store, copy, withAccounts));
   }
 
+  /** The same with no accounts, on a copy whose rings may be long. */
+  CompletableFuture<Optional<Present>> everySlot(String copy) {
+    return auditors.patience().within(audit.scope(), SLOW, Present.read(store, copy, false));
+  }
+
   /** The same with every account weighed, in a bank of any size. They are held if they fit. */
   CompletableFuture<Optional<Weighed>> weighed(String copy) {
     if (!fitsInMemory() && store.kind(copy).oldReads()) {

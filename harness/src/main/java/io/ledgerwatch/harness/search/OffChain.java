@@ -50,6 +50,7 @@ final class OffChain {
   private final LapseExaminer lapses;
   private final Looks lapseLooks;
   private final SurvivorExaminer survivors;
+  private final List<VanishedTransfers> followers;
 
   /** One copy, and since when its history has been checked through the same window. */
   private final class Watch {
@@ -86,6 +87,13 @@ final class OffChain {
     lapses = new LapseExaminer(source);
     lapseLooks = new Looks(loop);
     survivors = new SurvivorExaminer(source);
+    followers =
+        source.auditors().layout().copies().stream()
+            .filter(copy -> source.store().kind(copy).downstream())
+            // With no known order, a row that went back is only late.
+            .filter(copy -> source.store().kind(copy).ordered())
+            .map(copy -> new VanishedTransfers(source, copy))
+            .toList();
     for (String copy : source.auditors().layout().copies()) {
       (source.auditors().layout().kind(copy).atomic() ? watches : rowByRow)
           .put(copy, new Watch(new RemainsExaminer(source, copy)));
@@ -100,6 +108,7 @@ final class OffChain {
   boolean idle() {
     return hasLookedAtSides()
         && survivors.idle()
+        && followers.stream().allMatch(VanishedTransfers::idle)
         && (!judgesRows()
             || watches.values().stream()
                 .noneMatch(
@@ -143,6 +152,7 @@ final class OffChain {
           List.of(known.logClosed() && maySplit(), lapses.accusations()), () -> lapses.look(known));
     }
     survivors.advance();
+    followers.forEach(follower -> follower.advance(known, judgesRows()));
     rowByRow.forEach(
         (copy, watch) -> {
           watch.note(lastRead(copy));

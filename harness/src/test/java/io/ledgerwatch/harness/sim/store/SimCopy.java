@@ -242,6 +242,12 @@ public final class SimCopy {
     began = Math.min(began, last);
   }
 
+  /** Restarts with the rows of one of the members' versions. Its feed goes on where it was. */
+  public void restoreTo(long version) {
+    goBackTo(version);
+    goDown(600 * World.MILLISECOND);
+  }
+
   /** Drops the commits that it has yet to apply. */
   void dropPending() {
     pending.clear();

@@ -1,0 +1,244 @@
+package io.ledgerwatch.harness.search;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.copy.Present;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Filing;
+import io.ledgerwatch.audit.judge.Grouping;
+import io.ledgerwatch.audit.offchain.Unverified;
+import io.ledgerwatch.harness.check.Audit;
+import io.ledgerwatch.harness.check.TalliedRead;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.search.LossCount.Found;
+import io.ledgerwatch.harness.search.SlotReader.Due;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Once a follower is found wrong, looks whether it has also lost transfers from before that. The
+ * audit asks for each receipt only once, so a follower that is restored from a backup seems to go
+ * wrong at the restore. What a look finds is filed once the next has found it too.
+ */
+final class VanishedTransfers {
+  private static final List<String> STEPS =
+      List.of(
+          "A follower was found wrong.",
+          "Held its slots, as they are now, against the log, twice.");
+
+  /** A look is owed again when this changes. */
+  private record Question(long wrongAt, boolean logClosed) {}
+
+  private final CopySource source;
+  private final Audit audit;
+  private final FactKeeper keeper;
+  private final String copy;
+  private final Looks looks;
+  private @Nullable Question asked;
+  private @Nullable Question answered;
+  private Optional<Transfer> lastFound = Optional.empty();
+
+  /** The facts' filings when {@link #wrongAt} was worked out, as that takes time. */
+  private List<?> judged = List.of();
+
+  private long wrongAt;
+
+  VanishedTransfers(CopySource source, String copy) {
+    this.source = source;
+    this.copy = copy;
+    audit = source.audit();
+    keeper = source.keeper();
+    looks = new Looks(audit.scope());
+  }
+
+  boolean idle() {
+    return !looks.isOwed(() -> asked == null || asked.equals(answered));
+  }
+
+  /**
+   * Starts a look, if one is due.
+   *
+   * @param membersAreWhole false once the members have lost commits, which the follower may share
+   */
+  void advance(LossExaminer.Known known, boolean membersAreWhole) {
+    asked = null;
+    if (membersAreWhole && hasOtherBalances(known.logClosed()) && wrongAt() > 0) {
+      Question question = new Question(wrongAt, known.logClosed());
+      asked = question;
+      if (!question.equals(answered)) {
+        looks.start(question, () -> look(question, known));
+      }
+    }
+  }
+
+  /** Where the other exhibits first show the follower wrong; 0 unless a restore may be why. */
+  private long wrongAt() {
+    Facts facts = keeper.facts();
+    if (!judged.equals(facts.filings())) {
+      judged = facts.filings();
+      List<Filing> others =
+          facts.filings().stream()
+              .filter(one -> !(one.exhibit() instanceof Exhibit.Vanished))
+              .toList();
+      List<Finding> own =
+          Grouping.entries(keeper.judge(), others, facts.coverage()).stream()
+              .map(Grouping.Entry::finding)
+              .filter(one -> one.copies().contains(copy))
+              .filter(one -> one.copies().stream().noneMatch(source.writers()::contains))
+              .toList();
+      wrongAt = mayComeOfARestore(own) ? own.stream().mapToLong(Finding::badAt).min().orElse(0) : 0;
+    }
+    return wrongAt;
+  }
+
+  /** A history of its own would list any commit that changed or deleted its rows. */
+  private boolean mayComeOfARestore(List<Finding> entries) {
+    List<String> kinds = entries.stream().map(Finding::kind).toList();
+    return !kinds.contains(Kind.MALFORMED_ROW.label())
+        && (keeper.judge().setting().borrowers().contains(copy)
+            || !keeper.judge().setting().listsCommits()
+            || kinds.contains(Kind.DAMAGED_ROW.label())
+            || kinds.contains(Kind.UNDONE_COMMIT.label()));
+  }
+
+  /**
+   * Receipts that are gone beside right balances are damage, and no loss. One snapshot under load
+   * does not tell: it is rolled back by the receipts, which may have gone just then.
+   */
+  private boolean hasOtherBalances(boolean logClosed) {
+    List<Boolean> differ =
+        audit.windows().unverified().stream()
+            .flatMap(window -> differsFromAMember(window.snapshots()).stream())
+            .toList();
+    int times = Collections.frequency(differ, true);
+    return times > 1 || (logClosed && times > 0 && differ.get(differ.size() - 1));
+  }
+
+  private Optional<Boolean> differsFromAMember(Map<String, TalliedRead> snapshots) {
+    TalliedRead own = snapshots.get(copy);
+    return source.writers().stream()
+        .flatMap(member -> Stream.ofNullable(own == null ? null : snapshots.get(member)))
+        .findFirst()
+        .map(theirs -> !theirs.total().rows().equals(Objects.requireNonNull(own).total().rows()));
+  }
+
+  private CompletableFuture<Void> look(Question question, LossExaminer.Known known) {
+    Due due = new Due(audit.ledger().decided(), audit.ledger().overdue(), known);
+    return source
+        .everySlot(copy)
+        .thenCompose(
+            now ->
+                now.isEmpty()
+                    ? completedFuture(null)
+                    : search(now.get(), due, question.wrongAt)
+                        .thenAcceptAsync(found -> take(question, found), audit.scope()));
+  }
+
+  private void take(Question question, Optional<Exhibit.Vanished> found) {
+    Optional<Transfer> first = found.map(Exhibit.Vanished::first);
+    boolean confirmed = first.isEmpty() || first.equals(lastFound);
+    lastFound = first;
+    if (confirmed) {
+      answered = question;
+      found.ifPresent(gone -> keeper.file(List.of(gone), Check.LEDGER, keeper.now(), STEPS));
+    }
+  }
+
+  private CompletableFuture<Optional<Exhibit.Vanished>> search(Present now, Due due, long before) {
+    Map<Long, long[]> rings = now.rings(source.slots());
+    return new LossCount(
+            source.auditors(), source.ledger(), audit, source.bank(), source.slots(), rings, due)
+        .first(List.of(), Optional.empty())
+        .thenComposeAsync(
+            found ->
+                found
+                    .filter(one -> through(one) < before)
+                    .map(
+                        one ->
+                            witnessed(
+                                now, one, before, isTheStart(one) && hideNone(rings, one, due)))
+                    .orElse(completedFuture(Optional.empty())),
+            audit.scope());
+  }
+
+  /** The lacking transfer's position, or else one that it cannot have come after. */
+  private long through(Found found) {
+    if (found.position() > 0) {
+      return found.position();
+    }
+    return isVerified(found.first()) ? audit.progress().position() : Finding.UNBOUNDED;
+  }
+
+  /** All before a verified transfer have their outcomes, so the log need not have closed. */
+  private boolean isTheStart(Found found) {
+    return found.position() > 0
+        && (found.startKnown() || (found.totals().exact() && isVerified(found.first())));
+  }
+
+  private boolean isVerified(Transfer transfer) {
+    return transfer.sequence()
+        < Unverified.floors(audit.progress().join()).getOrDefault(transfer.stream(), 0L);
+  }
+
+  private CompletableFuture<Optional<Exhibit.Vanished>> witnessed(
+      Present now, Found found, long wrongAt, boolean isTheStart) {
+    Transfer first = found.first();
+    long key = Streams.slotKey(first.stream(), first.sequence(), source.slots());
+    long through = through(found);
+    return source
+        .ofEachWriter(member -> source.row(member, key))
+        .thenApply(
+            rows ->
+                rows.entrySet().stream()
+                    .map(
+                        row ->
+                            new Exhibit.Vanished(
+                                copy,
+                                first,
+                                through,
+                                isTheStart,
+                                wrongAt,
+                                now.reached(TransferId.of(first), source.slots()),
+                                now.heartbeat().floor(),
+                                row.getKey(),
+                                Receipt.reached(Receipt.read(row.getValue(), 0))))
+                    .filter(gone -> !keeper.judge().anomalies(gone).isEmpty())
+                    .findFirst());
+  }
+
+  /** Whether no later transfer can have taken the slot of one that was lost before the first. */
+  private static boolean hideNone(Map<Long, long[]> rings, Found found, Due due) {
+    return rings.entrySet().stream()
+        .filter(stream -> due.decided().containsKey(stream.getKey()))
+        .allMatch(
+            stream ->
+                hidesNone(
+                    stream.getValue(),
+                    found.totals().sentLater().getOrDefault(stream.getKey(), Long.MAX_VALUE)));
+  }
+
+  /** A ring that has gone round must still hold a transfer from before those that it lacks. */
+  private static boolean hidesNone(long[] ring, long lacksFrom) {
+    long end = Arrays.stream(ring).max().orElseThrow();
+    return end <= ring.length
+        || (lacksFrom < end
+            && LongStream.range(end - ring.length, lacksFrom)
+                .anyMatch(sequence -> ring[(int) (sequence % ring.length)] == sequence + 1));
+  }
+}
