@@ -1,5 +1,8 @@
 package io.ledgerwatch.harness.reads;
 
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
@@ -52,6 +55,8 @@ final class HistoryReader implements Reader {
   private final ShownReceipts receipts;
   private final List<PartitionReader> partitions = new ArrayList<>();
   private final Deque<Step> lastSteps = new ArrayDeque<>();
+  private final OwedList owedList;
+  private final Supplier<Reader> plainReader;
 
   /**
    * How far it may be behind before the load waits: half a brief fault, as word to the workers
@@ -73,6 +78,9 @@ final class HistoryReader implements Reader {
 
   private boolean listFailed;
 
+  /** Reads the copy as one with no history, for as long as its list is late. */
+  private @Nullable Reader standIn;
+
   /** Goes on from a position, or from the newest if that is 0. */
   HistoryReader(
       RunSpec spec,
@@ -93,6 +101,8 @@ final class HistoryReader implements Reader {
     hasTheBankAt = at -> at >= listener.verifiedPosition(copy.copy());
     lists = new Lists(copy, loop, suspects);
     tallies = new ListTallies(spec, area, copy, loop, listener::listed, position);
+    owedList = new OwedList(loop::nanoTime);
+    plainReader = () -> new PlainReader(spec.bank(), area, copy, loop, suspects, sweeps, listener);
     receipts = new ShownReceipts(listener::takenBack);
     waitAfterNanos = Sweeps.BRIEF_FAULT_NANOS / (Roster.of(spec).isLarge() ? 1 : 2);
     steppedAt = loop.nanoTime();
@@ -132,12 +142,27 @@ final class HistoryReader implements Reader {
 
   @Override
   public void tick() {
+    standInForALateList();
     if (position > 0) {
       partitions.forEach(partition -> partition.tick(position));
     }
     overdue = stepping;
     if (!stepping) {
       step();
+    }
+  }
+
+  /** With no list no new receipt is known, so that time is still owed if the copy serves reads. */
+  private void standInForALateList() {
+    if (partitions.stream().anyMatch(PartitionReader::isSilent)
+        || partitions.stream().allMatch(PartitionReader::isEmpty)) {
+      owedList.excuse();
+    }
+    boolean late = isSlow(owedList.nanos(), MAX_LAG_NANOS);
+    sweeps.lacksAList(late);
+    standIn = late ? Objects.requireNonNullElseGet(standIn, plainReader) : null;
+    if (standIn != null) {
+      standIn.tick();
     }
   }
 
@@ -179,6 +204,9 @@ final class HistoryReader implements Reader {
     int count = slices.count();
     int most = slices.mostChanges();
     long startedAt = steppedAt;
+    if (after < newest) {
+      owedList.asked();
+    }
     loop.when(
         Futures.all(
             area.partitions().stream()
@@ -187,6 +215,9 @@ final class HistoryReader implements Reader {
         (listed, failure) -> {
           stepping = false;
           listFailed = failure != null;
+          if (after < newest) {
+            owedList.ended(listFailed);
+          }
           if (failure == null) {
             measure(listed, count, startedAt);
             boolean inTime = !isSlow(loop.nanoTime() - startedAt, Sweeps.BRIEF_FAULT_NANOS);

@@ -44,6 +44,7 @@ final class PartitionReader {
   private @Nullable RowSample recent;
   private int inFlight;
   private long readAt;
+  private long answeredAt;
   private long keptOldAt;
   private long readOldAt;
 
@@ -64,6 +65,7 @@ final class PartitionReader {
     readAt = loop.nanoTime();
     keptOldAt = readAt - OLD_READ_NANOS;
     readOldAt = readAt;
+    answeredAt = readAt - Sweeps.BRIEF_FAULT_NANOS;
   }
 
   /**
@@ -133,6 +135,11 @@ final class PartitionReader {
     return recent == null && someAccounts.length == 0;
   }
 
+  /** Whether it is asked for rows, and has not just given any. */
+  boolean isSilent() {
+    return !isEmpty() && loop.nanoTime() - answeredAt >= Sweeps.BRIEF_FAULT_NANOS;
+  }
+
   private void read(RowSample sample) {
     readAt = loop.nanoTime();
     send(sample);
@@ -153,6 +160,7 @@ final class PartitionReader {
   }
 
   private void judge(RowSample sample, Rows rows) {
+    answeredAt = loop.nanoTime();
     answered.accept(rows.size());
     // From the end: the row that was written first is the likeliest to stay as it is.
     for (int i = rows.size() - 1; i >= 0; i--) {

@@ -40,6 +40,7 @@ final class Sweeps {
   private long answeredAt;
   private long changes;
   private int missedInARow;
+  private boolean lacksAList;
   private boolean hasRead;
   private boolean askedHere;
 
@@ -64,6 +65,7 @@ final class Sweeps {
   void giveWay(boolean itIsBehind) {
     askedAt = nanoTime.getAsLong();
     missedInARow = itIsBehind ? 1 : 0;
+    lacksAList = false;
   }
 
   /** Whether the last step passed commits over. */
@@ -97,7 +99,7 @@ final class Sweeps {
   void asked() {
     long now = nanoTime.getAsLong();
     boolean loaded = underLoad.getAsBoolean();
-    boolean keptUp = loaded && !isBehind() && now - askedAt < BRIEF_FAULT_NANOS;
+    boolean keptUp = loaded && readsNewCommits() && now - askedAt < BRIEF_FAULT_NANOS;
     long millis = TimeUnit.NANOSECONDS.toMillis(now - askedAt);
     askedAt += TimeUnit.MILLISECONDS.toNanos(millis);
     askedHere = true;
@@ -130,6 +132,18 @@ final class Sweeps {
     }
   }
 
+  /** Notes whether the copy serves reads, and yet has long not listed its new commits. */
+  void lacksAList(boolean now) {
+    if (now && !lacksAList && underLoad.getAsBoolean()) {
+      add(Map.of(Count.MISSED_STEPS, 1L));
+    }
+    lacksAList = now;
+  }
+
+  private boolean readsNewCommits() {
+    return !isBehind() && !lacksAList;
+  }
+
   void learn(AreaReading other) {
     known = known.merge(other);
   }
@@ -151,7 +165,7 @@ final class Sweeps {
 
   private void add(Map<Count, Long> more) {
     long now = clock.millis();
-    boolean swept = more.containsKey(Count.SWEEPS) && !isBehind() && now > 0;
+    boolean swept = more.containsKey(Count.SWEEPS) && readsNewCommits() && now > 0;
     learn(
         new AreaReading(
             known.copy(),

@@ -58,6 +58,9 @@ public final class MisreadStore {
   /** Alters each value that replica-1 reads. */
   public BiFunction<Long, byte[], byte[]> garble = (key, value) -> value;
 
+  /** Reads at lower positions are not altered. */
+  long garbledFrom;
+
   /** The position that reads for writing come from; the newest if that is lower. */
   public long latestAt = Long.MAX_VALUE;
 
@@ -169,7 +172,8 @@ public final class MisreadStore {
     Rows answer = new Rows(position, keys.length);
     for (long key : keys) {
       byte[] value = at(key, misread.position(copy, key, position));
-      answer.add(key, value == null || copy.equals("primary") ? value : garble.apply(key, value));
+      boolean right = value == null || copy.equals("primary") || position < garbledFrom;
+      answer.add(key, right ? value : garble.apply(key, value));
     }
     return answer;
   }

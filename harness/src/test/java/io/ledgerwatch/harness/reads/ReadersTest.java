@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.reads;
 
+import io.ledgerwatch.api.StoreException;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mockito.ArgumentMatchers.any;
@@ -605,6 +606,61 @@ class ReadersTest {
     assertThat(facts.counts(Instant.EPOCH).longestUnreadMillis()).isGreaterThan(4000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theTimeInWhichACopyServesReadsAndNoListsDoesNotCount(boolean listsFail) {
+    start(1, CopyKind.MEMBER, false);
+    stopLists(listsFail);
+    run(2500);
+    Reading before = facts;
+
+    run(5000);
+
+    assertThat(facts.areas().get(0).keptUpMillis()).isEqualTo(before.areas().get(0).keptUpMillis());
+    assertThat(facts.counts(Instant.EPOCH).longestUnreadMillis()).isGreaterThan(5000);
+    assertThat(facts.passedOver()).hasSize(2);
+    assertThat(found).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void meanwhileItMustStillGiveTheSameAnswerTwice(boolean listsFail) {
+    start(1, CopyKind.MEMBER, false);
+    store.state = new CopyState("first", "1", "", 0);
+    stopLists(listsFail);
+    run(3100);
+
+    store.garble = (key, value) -> BANK.keys().contains(key) ? Decimal.bytes(5) : value;
+    store.garbledFrom = store.newest() - 100;
+    run(1000);
+    store.garbledFrom = Long.MAX_VALUE;
+    run(1000);
+
+    assertThat(books.values()).flatMap(Suspicions::open).as("what looked wrong").isNotEmpty();
+  }
+
+  @Test
+  void theTimeCountsAgainOnceAListComes() {
+    start(1, CopyKind.MEMBER, false);
+    stopLists(true);
+    run(4000);
+    store.receiptsListed = CompletableFuture.completedFuture(null);
+    Reading before = facts;
+
+    run(3000);
+
+    assertThat(facts.areas().get(0).keptUpMillis() - before.areas().get(0).keptUpMillis())
+        .isGreaterThan(2500);
+  }
+
+  private void stopLists(boolean byFailing) {
+    store.receiptsListed = new CompletableFuture<>();
+    if (byFailing) {
+      store.receiptsListed.completeExceptionally(
+          new StoreException(StoreException.Kind.UNAVAILABLE, "no list"));
+    }
+  }
+
   @Test
   void aHiddenCommitIsCaughtThoughAllReadersStandStillWhileItIsMade() {
     start(1, CopyKind.MEMBER, false);
@@ -687,6 +743,25 @@ class ReadersTest {
     assertThat(facts.missedSteps()).isZero();
     assertThat(loadWaitsUntil).isZero();
     assertThat(facts.areas()).allMatch(area -> area.keptUpMillis() > 8000);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a commit is read back only after three slow calls",
+      failsWith = "the hidden commit")
+  void aHiddenCommitIsCaughtBehindASlowLink() {
+    sharded = false;
+    start(1, CopyKind.MEMBER, false);
+    store.slowness = Duration.ofMillis(400);
+    run(4000);
+
+    for (int strike = 0; strike < 8; strike++) {
+      found.clear();
+      run(world.random().nextInt(800));
+      hideAReceipt(1000);
+      run(4000);
+      assertThat(found).as("the hidden commit").isNotEmpty();
+    }
   }
 
   @Test
