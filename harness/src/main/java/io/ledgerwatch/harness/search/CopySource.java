@@ -7,6 +7,7 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Values;
+import io.ledgerwatch.api.kit.KnownSecrets;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Kind;
@@ -40,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Reads a copy with no heartbeat to go by. An answer is empty unless it comes in time. */
@@ -110,7 +112,7 @@ record CopySource(
   CompletableFuture<Optional<Mishaps>> mishaps(String copy, long after) {
     return auditors
         .patience()
-        .within(audit.scope(), QUICK, store.mishaps(copy, after))
+        .within(audit.scope(), QUICK, store.mishaps(copy, after).thenApply(CopySource::masked))
         .thenApply(
             told -> {
               told.map(Mishaps::unfit)
@@ -118,6 +120,17 @@ record CopySource(
                   .ifPresent(why -> note(copy, why));
               return told;
             });
+  }
+
+  /** Its words go into the facts and the evidence, which are read where no secret is known. */
+  private static Mishaps masked(Mishaps told) {
+    UnaryOperator<String> text = KnownSecrets.ofProcess().hider();
+    UnaryOperator<String> name = KnownSecrets.ofProcess().sparingHider();
+    Mishaps.LocalCommit local = told.local();
+    return new Mishaps(
+        text.apply(told.halt()),
+        local == null ? null : new Mishaps.LocalCommit(name.apply(local.label()), local.after()),
+        text.apply(told.unfit()));
   }
 
   private void note(String copy, String unfit) {

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.reads;
 
-import io.ledgerwatch.api.StoreException;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mockito.ArgumentMatchers.any;
@@ -10,6 +9,7 @@ import static org.mockito.Mockito.when;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Heartbeat;

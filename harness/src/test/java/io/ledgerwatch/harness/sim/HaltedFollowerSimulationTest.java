@@ -1,14 +1,24 @@
 package io.ledgerwatch.harness.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.kit.KnownSecrets;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * A follower with no history and no old reads, like MariaDB's, lacks a row and says that it has
@@ -16,6 +26,13 @@ import org.junit.jupiter.api.Test;
  */
 class HaltedFollowerSimulationTest {
   private static final String FOLLOWER = "follower";
+
+  private static final String PASSWORD = "Wq4-halted-9z";
+
+  @BeforeAll
+  static void knowThePassword(@TempDir Path dir) throws IOException {
+    KnownSecrets.ofProcess().watch(Files.writeString(dir.resolve("login"), PASSWORD));
+  }
 
   @Test
   void anAtomicOneIsBlamed() {
@@ -52,6 +69,13 @@ class HaltedFollowerSimulationTest {
               ? new CopyKind(CopyKind.History.NONE, false, atomic, true)
               : super.kind(copy);
         }
+
+        @Override
+        public CompletableFuture<Mishaps> mishaps(String copy, long after) {
+          return super.mishaps(copy, after)
+              .thenApply(
+                  told -> told.halt().isEmpty() ? told : new Mishaps("denied " + PASSWORD, null));
+        }
       };
     }
 
@@ -77,6 +101,7 @@ class HaltedFollowerSimulationTest {
           report.findings().size() == 1
               && report.findings().get(0).copies().equals(List.of(FOLLOWER));
       require(blamed, Invariant.RIGHT_FINDING, "the follower lacks a row", report);
+      assertThat(report.findings().toString()).contains("denied [hidden]").doesNotContain(PASSWORD);
     }
   }
 }
