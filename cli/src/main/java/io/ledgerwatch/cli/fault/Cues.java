@@ -49,13 +49,22 @@ final class Cues {
     }
   }
 
-  /** Goes on after the faults that an earlier launcher has applied. */
-  void skip(List<Integer> applied, long nowMillis) {
+  /**
+   * Goes on after the faults that an earlier launcher has applied. One that it left in force keeps
+   * its time, so that the schedule gives it again, to be ended.
+   */
+  void takeUp(DeedBook book, long nowMillis) {
+    List<Integer> applied = book.known().applied();
+    applied.forEach(index -> struck(index, nowMillis));
     for (int index : applied) {
-      struck(index, nowMillis);
       if (after(index) != null) {
         ahead.remove(index);
-        schedule.skip(index);
+        long delay = plan.faults().get(index).at().toMillis();
+        book.of(index + 1).values().stream()
+            .filter(deed -> deed.untilMillis() == null)
+            .findFirst()
+            .ifPresentOrElse(
+                deed -> schedule.cue(index, deed.atMillis() - delay), () -> schedule.skip(index));
       }
     }
   }

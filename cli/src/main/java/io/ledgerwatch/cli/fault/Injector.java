@@ -141,7 +141,7 @@ public final class Injector implements AutoCloseable {
    */
   public void joinAt(long missedMillis, long nowMillis) {
     commands.advance(nowMillis);
-    cues.skip(book.known().applied(), nowMillis);
+    cues.takeUp(book, nowMillis);
     schedule.backupsDue(missedMillis, true).stream()
         .filter(restore -> restore.atMillis() > missedMillis)
         .forEach(this::backUp);

@@ -394,14 +394,16 @@ class InjectorTest {
     assertThat(node.alive()).isTrue();
   }
 
-  @Test
-  void aReplacementEndsWhatItHearsThatTheLostHostApplied() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "after='ready',"})
+  void aReplacementEndsWhatItHearsThatTheLostHostApplied(String after) throws IOException {
     try (Injector injector =
         start(
             """
-            faults = [{at='1s', action='pause', target='member-2', for='2s'}]
+            faults = [{%s at='1s', action='pause', target='member-2', for='2s'}]
             store = {kind = 'etcd', endpoints = ['a:1', 'b:2'], commands = {pause = 'echo again', resume = 'echo resumed'}}
-            """)) {
+            """
+                .formatted(after))) {
       Deed heard = Deed.begun(0, 1, "member-2", 1000, 0).with(Deed.Undo.OWED).seen("");
       book.note(Deeds.of(List.of(heard)));
       injector.joinAt(20_000, 24_000);

@@ -11,6 +11,8 @@ import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.process.Supervisor;
+import io.ledgerwatch.harness.facts.Deed;
+import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.report.AppliedFault;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -373,6 +375,27 @@ class WaitingFaultsTest {
     injector.joinAt(now, now);
     until(() -> !injector.needsLoad());
     assertThat(supervisor.folder().log("member-1")).hasContent("marked");
+    assertThat(supervisor.folder().log("member-2")).hasContent("marked");
+  }
+
+  @Test
+  void aFirstHostThatIsReplacedEndsTheFaultInForceOnTimeAndGoesOn() throws IOException {
+    start(
+        "mark = 'echo marked'",
+        "after='ready', at='1s', action='kill', target='member-3', for='10s'",
+        "after='ready', at='0s', action='mark', target='member-2'");
+    Files.createFile(dir.resolve("member-3"));
+    book.note(
+        Deeds.of(List.of(Deed.begun(0, 1, "member-3", 5000, 0).with(Deed.Undo.OWED).seen(""))));
+
+    injector.joinAt(5500, 9500);
+    now = 14_900;
+    step(10);
+    assertThat(dir.resolve("member-3")).exists();
+    now = 15_000;
+    until(() -> !injector.needsLoad());
+
+    assertThat(dir.resolve("member-3")).doesNotExist();
     assertThat(supervisor.folder().log("member-2")).hasContent("marked");
   }
 
