@@ -27,7 +27,7 @@ public interface Ownership {
   ToIntFunction<String> certain(long version);
 
   /** Notes the latest moves, which the store may have forgotten by the time the audit asks. */
-  void keepUp();
+  default void keepUp() {}
 
   /** Tests for the shards that own any rows at a version. Only those are read at it. */
   default IntPredicate holders(long version) {

@@ -120,9 +120,6 @@ class ShardedStoreTest {
           public long sameHoldersThrough(long version, long limit) {
             return version < 5 ? Math.min(4, limit) : limit;
           }
-
-          @Override
-          public void keepUp() {}
         };
     Changes changes = new Changes(0);
     List<Long> whole = new ArrayList<>();
