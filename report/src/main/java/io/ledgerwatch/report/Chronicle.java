@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers a run's {@link Story} in bounded space. Any thread may call it. */
@@ -27,7 +28,7 @@ public final class Chronicle {
 
   private final Map<String, MemberLog> logs = new TreeMap<>();
   private final Map<String, Story.Acknowledged> acknowledged = new TreeMap<>();
-  private Map<String, Story.Bounds> earlierCommits = Map.of();
+  private final Map<String, Story.Bounds> earlierCommits = new TreeMap<>();
 
   /** Takes the store's answer, at that time, to the question of who leads. */
   public synchronized void leader(String set, @Nullable String node, Instant at) {
@@ -79,16 +80,24 @@ public final class Chronicle {
     positions.add(state);
   }
 
-  synchronized void resume(Report earlier) {
+  synchronized void add(Report earlier) {
     Instant start = earlier.loadStartedAt();
     if (start != null) {
       Story story = earlier.story();
-      story.leaders().forEach(lead -> leaders.add(shifted(lead, start.toEpochMilli())));
+      List<Story.Lead> all =
+          Stream.concat(
+                  leaders.stream(),
+                  story.leaders().stream().map(lead -> shifted(lead, start.toEpochMilli())))
+              .distinct()
+              .sorted(Comparator.comparingLong(Story.Lead::toMillis))
+              .toList();
+      leaders.clear();
+      leaders.addAll(all);
       story.logLines().forEach(l -> logged(l.node(), start.plusMillis(l.atMillis()), l.text()));
       story
           .acknowledged()
           .forEach((id, reply) -> acknowledged.put(id, shifted(reply, start.toEpochMilli())));
-      earlierCommits = story.commits();
+      earlierCommits.putAll(story.commits());
     }
   }
 

@@ -70,6 +70,11 @@ public final class Reporter {
   private int faultsBefore;
   private Coverage coverage = Coverage.UNKNOWN;
   private LongFunction<String> label = Long::toString;
+  private final Map<String, String> knownLabels = new HashMap<>();
+
+  /** By a violation's id and its bad version, which a search may yet narrow. */
+  private final Map<String, List<String>> knownLookups = new HashMap<>();
+
   private final Set<String> warnings = new LinkedHashSet<>();
   private final Set<Reason> causes = new LinkedHashSet<>();
   private @Nullable Report finished;
@@ -96,13 +101,7 @@ public final class Reporter {
 
   /** Goes on from an earlier report of the same run: its timeline, faults, pauses and peaks. */
   public synchronized void resume(Report earlier) {
-    chronicle.resume(earlier);
-    LongFunction<String> asked = label;
-    Map<String, String> labels = earlier.story().labels();
-    label =
-        version ->
-            Objects.requireNonNullElseGet(
-                labels.get(Long.toString(version)), () -> asked.apply(version));
+    addWhatItSaw(earlier);
     timeline.resume(earlier.timeline());
     earlier.faults().forEach(this::fault);
     earlier.pauses().forEach(pause -> keep(pauses, pause.atMillis(), pause));
@@ -111,7 +110,29 @@ public final class Reporter {
     faults.add(Objects.requireNonNullElse(earlier.outages(), List.of()), 0);
     peaks = earlier.resources();
     coverage = earlier.coverage();
-    warnings.addAll(earlier.warnings());
+  }
+
+  /**
+   * Takes from a report of the same run what only its host may have learnt: warnings, the store's
+   * leaders and logs, and its names for commits. The store need not be there to ask again.
+   */
+  public synchronized void addWhatItSaw(Report other) {
+    chronicle.add(other);
+    other.warnings().forEach(this::keepWarning);
+    knownLabels.putAll(other.story().labels());
+    other.violations().stream()
+        .filter(violation -> !violation.lookups().isEmpty())
+        .forEach(
+            violation ->
+                knownLookups.put(violation.id() + " " + violation.badAt(), violation.lookups()));
+    if (!other.story().leaders().isEmpty()) {
+      // A fault keeps its first kind, and only this host could tell a leader from a standby.
+      other.faults().forEach(this::fault);
+    }
+  }
+
+  private boolean keepWarning(String text) {
+    return warnings.size() < MAX_REMARKS && warnings.add(text);
   }
 
   public synchronized void note(String line) {
@@ -131,7 +152,7 @@ public final class Reporter {
 
   /** Takes something that the reader should know, and that is no reason against a pass. */
   public synchronized void warn(String text) {
-    if (warnings.size() < MAX_REMARKS && warnings.add(text)) {
+    if (keepWarning(text)) {
       note("warning: " + text);
     }
   }
@@ -289,7 +310,11 @@ public final class Reporter {
 
   private Report report(List<Reason> reasons, boolean proven, boolean ended) {
     Masking masking = Masking.ofProcess();
-    LongFunction<String> shownLabel = version -> masking.name(label.apply(version));
+    LongFunction<String> shownLabel =
+        version ->
+            masking.name(
+                Objects.requireNonNullElseGet(
+                    knownLabels.get(Long.toString(version)), () -> label.apply(version)));
     List<Violation> violations =
         findings.isEmpty()
             ? recalled
@@ -354,8 +379,10 @@ public final class Reporter {
 
   private Violation violation(Finding finding, Masking masking, LongFunction<String> shownLabel) {
     Evidence kept = evidence.getOrDefault(finding.id(), new Evidence(null, List.of()));
+    List<String> lookups =
+        knownLookups.getOrDefault(finding.id() + " " + finding.badAt(), kept.lookups());
     return Violation.of(
-        finding, kept.path(), kept.lookups().stream().map(masking::name).toList(), shownLabel);
+        finding, kept.path(), lookups.stream().map(masking::name).toList(), shownLabel);
   }
 
   private static List<Reason> withViolations(List<Reason> reasons, List<Violation> violations) {

@@ -100,6 +100,35 @@ class ReporterTest {
   }
 
   @Test
+  void keepsWhatOnlyAnotherHostSaw() {
+    run.findings = List.of(FakeRun.finding("a", 90L, "Torn.", "100"));
+    AppliedFault pause = new AppliedFault(1, "pause", List.of("member-2"), 500, null, "");
+    FakeRun other = new FakeRun();
+    other.second(100).reporter.fault(pause);
+    run.second(100).reporter.chronicle().leader("", "member-2", FakeRun.START);
+    run.reporter.fault(pause);
+    run.reporter.warn("The claim was late.");
+    run.reporter.labels(version -> "uuid:" + version);
+    run.reporter.evidence("a", "evidence/violation-1.zip", List.of("mysqlbinlog"));
+
+    FakeRun collected = new FakeRun();
+    collected.reporter.addWhatItSaw(run.reporter.current());
+    collected.reporter.resume(other.reporter.current());
+    collected.reporter.labels(Long::toString);
+    collected.reporter.evidence("a", "evidence/violation-1.zip", List.of("mysql"));
+    collected.findings = run.findings;
+    Report report = collected.second(100).latest;
+
+    assertThat(report.faults())
+        .extracting(AppliedFault::kind)
+        .containsExactly("pause store-leader");
+    assertThat(report.story().leaders()).extracting(Story.Lead::node).containsExactly("member-2");
+    assertThat(report.warnings()).containsExactly("The claim was late.");
+    assertThat(report.violations().get(0).commitLabel()).isEqualTo("uuid:90");
+    assertThat(report.violations().get(0).lookups()).containsExactly("mysqlbinlog");
+  }
+
+  @Test
   void theTimelineKeepsOneBadSecondOfANight() {
     for (int second = 1; second <= 8 * 3600; second++) {
       boolean bad = second == 12_345;

@@ -77,10 +77,9 @@ public final class Collector {
             .map(all -> all.hear(() -> Survivors.testimony(folders, plan.bank())));
     Optional<RunState> state = saved.map(all -> all.state(false));
     List<Finding> findings = state.map(RunState::findings).orElse(List.of());
-    Optional<Report> fullest =
-        reports.stream()
-            .max(Comparator.comparingLong(Word::elapsedMillis))
-            .flatMap(word -> readReport(word.folder()));
+    Optional<RunFolder> latest =
+        reports.stream().max(Comparator.comparingLong(Word::elapsedMillis)).map(Word::folder);
+    Optional<Report> fullest = latest.flatMap(Collector::readReport);
     Reporter.Setup setup =
         new Reporter.Setup(
             plan.toTree(),
@@ -96,6 +95,10 @@ public final class Collector {
         };
     ReportFiles files = new ReportFiles(dir);
     Reporter reporter = new Reporter(setup, InstantSource.system(), List.of(files, lastOnly));
+    reports.stream()
+        .map(Word::folder)
+        .filter(folder -> !latest.equals(Optional.of(folder)))
+        .forEach(folder -> readReport(folder).ifPresent(reporter::addWhatItSaw));
     fullest.ifPresent(reporter::resume);
     state.ifPresent(reporter::state);
     saved
@@ -107,7 +110,7 @@ public final class Collector {
             .filter(store -> !store.endpoints().isEmpty() && store.missingJar().isEmpty())
             .map(store -> new Lookups(Adapters.of(store), store.settings()));
     lookups.ifPresent(store -> reporter.labels(at -> store.adapter().label(store.settings(), at)));
-    EvidenceWriter evidence = new EvidenceWriter(out, plan, reporter, lookups);
+    EvidenceWriter evidence = new EvidenceWriter(out, folders, plan, reporter, lookups);
 
     saved.ifPresent(all -> evidence.write(findings, all::evidence));
 

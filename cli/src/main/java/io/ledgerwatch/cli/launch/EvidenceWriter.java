@@ -16,6 +16,8 @@ import io.ledgerwatch.report.view.Page;
 import io.ledgerwatch.report.view.ReportFiles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,7 @@ final class EvidenceWriter {
   private static final int LOG_LINES = 16_000;
 
   private final RunFolder folder;
+  private final List<RunFolder> hosts;
   private final Plan plan;
   private final Secrets secrets;
   private final Reporter reporter;
@@ -44,6 +47,17 @@ final class EvidenceWriter {
 
   /** There are lookups only where the store outlives the run. */
   EvidenceWriter(RunFolder folder, Plan plan, Reporter reporter, Optional<Lookups> lookups) {
+    this(folder, List.of(folder), plan, reporter, lookups);
+  }
+
+  /** Takes each member's log from the host that has the most of it. */
+  EvidenceWriter(
+      RunFolder folder,
+      List<RunFolder> hosts,
+      Plan plan,
+      Reporter reporter,
+      Optional<Lookups> lookups) {
+    this.hosts = hosts;
     this.lookups = lookups;
     this.folder = folder;
     this.plan = plan;
@@ -100,8 +114,7 @@ final class EvidenceWriter {
             .distinct()
             .toList();
     for (String node : nodes) {
-      List<String> lines =
-          Shell.lastLines(FetchedLog.toQuote(plan, folder, node), LOG_LINES / nodes.size());
+      List<String> lines = Shell.lastLines(logOf(node), LOG_LINES / nodes.size());
       if (!lines.isEmpty()) {
         context.put("logs/" + node + ".log", String.join("\n", lines) + "\n");
       }
@@ -113,6 +126,13 @@ final class EvidenceWriter {
         Report.FILE,
         ReportJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(hidden(report)));
     return context;
+  }
+
+  private Path logOf(String node) {
+    return hosts.stream()
+        .map(host -> FetchedLog.toQuote(plan, host, node))
+        .max(Comparator.comparingLong(log -> log.toFile().length()))
+        .orElseThrow();
   }
 
   private JsonNode hidden(Object value) {

@@ -27,6 +27,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EvidenceWriterTest {
   private static final String PASSWORD = "horse<\"&\\staple";
@@ -46,11 +48,14 @@ class EvidenceWriterTest {
     plan = PlanFile.of("plan", toml).plan();
   }
 
-  @Test
-  void theFileHoldsTheFinalReportAndTheLogsAndNoSecret() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFileHoldsTheFinalReportAndTheLogsAndNoSecret(boolean collected) throws IOException {
+    RunFolder host = collected ? new RunFolder(dir.resolve("first host")) : folder;
+    Files.createDirectories(host.logs());
     String secret = Files.readString(folder.secret());
     String leak = "login " + PASSWORD + " and " + secret;
-    Files.writeString(folder.log("member-1"), leak + "\n");
+    Files.writeString(host.log("member-1"), leak + "\n");
     Reporter reporter =
         new Reporter(
             new Reporter.Setup(plan.toTree(), plan.duration(), 1, List.of(), plan.objectives()),
@@ -82,7 +87,9 @@ class EvidenceWriterTest {
                 List.of(),
                 null,
                 null));
-    EvidenceWriter writer = new EvidenceWriter(folder, plan, reporter, Optional.empty());
+    RunFolder noLogs = new RunFolder(dir.resolve("another host"));
+    EvidenceWriter writer =
+        new EvidenceWriter(folder, List.of(noLogs, host), plan, reporter, Optional.empty());
 
     writer.write(findings, () -> List.of("{}"));
     reporter.warn(leak);
