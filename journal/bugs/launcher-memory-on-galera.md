@@ -1,9 +1,13 @@
 # The launcher's memory on Galera
 
-**Found by** an hour of `mariadb-hour.toml`, in which its resident memory rose from 315 to 605 MB. **Still open.**
+**Found by** an hour of `mariadb-hour.toml`, in which its resident memory rose from 315 to 605 MB.
 
-**What was seen since.** In 25 minutes of that plan on an overloaded machine, it rose from 260 to 326 MB. The live heap was about 40 MB at the end.
-What had grown in it was the members' log lines, which have a limit. Most of the rest belongs to the relays, which take two threads and their buffers for each connection:
-the launcher had 460 to 740 threads and 25 to 47 MB of direct buffers, and the threads showed no trend.
+**How it was traced.** In 24 minutes of that plan it rose from 257 to 331 MB, with a live heap of 35 MB and no trend in its 400 to 640 threads. The C library's 256 arenas grew from 59 to 115 MB.
+A heap dump had 42 direct buffers of 512 KB beside the relays' own of 32 KB. Threads that come and go were the first guess, and trimming the native heap gave back only 13 MB.
 
-**Not known.** Whether the later growth is the C library's, from threads that come and go. No test shows it.
+**Cause.** During a cut, each relay's thread looks up who owns its socket, and read all of `/proc/net/tcp` at once. Java gives each such thread a direct buffer of that size. When the thread ends, its arena keeps the memory.
+So it grew with each partition, and faster on a machine with many sockets.
+
+**Fix.** The tables are read line by line.
+
+**Test.** `SocketOwnersTest`.

@@ -18,6 +18,9 @@ import java.util.stream.Stream;
  * commit was before the store lost it.
  */
 public final class RecentReceipts {
+  /** About 17 hours. A window takes over 200 bytes, even if it has no receipts. */
+  static final int MOST_WINDOWS = 250_000;
+
   private final long budget;
   private final Deque<Window> windows = new ArrayDeque<>();
   private long size;
@@ -68,7 +71,7 @@ public final class RecentReceipts {
       }
     }
     size += windows.getLast().size();
-    while (size > budget) {
+    while (size > budget || windows.size() > MOST_WINDOWS) {
       size -= windows.remove().size();
       fromTheStart = false;
     }

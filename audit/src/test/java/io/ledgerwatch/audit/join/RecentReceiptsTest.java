@@ -25,6 +25,15 @@ class RecentReceiptsTest {
   }
 
   @Test
+  void windowsWithNoReceiptsDoNotPileUp() {
+    add(1, true);
+    for (int empty = 0; empty < RecentReceipts.MOST_WINDOWS; empty++) {
+      past.add(List.of(), true);
+    }
+    assertThat(past.latest()).isEmpty();
+  }
+
+  @Test
   void aWindowFromAFollowerHidesOnlyALossThatBeginsInIt() {
     add(1, true);
     add(2, false);

@@ -3,9 +3,11 @@ package io.ledgerwatch.cli.fault;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.process.Descendants;
 import io.ledgerwatch.wire.Json;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +35,7 @@ public final class SocketOwners {
 
   private final RunFolder folder;
 
-  private final Reading<String> socketByPorts = new Reading<>(SocketOwners::readSockets);
+  private final Reading<String> socketByPorts = new Reading<>(() -> readSockets(TABLES));
   private final Reading<Holder> holderByFile = new Reading<>(this::readHolders);
 
   /**
@@ -81,17 +83,27 @@ public final class SocketOwners {
     return found;
   }
 
-  private static Map<String, String> readSockets() {
+  /**
+   * Reads line by line. A read of a whole table would leave each relay's thread with a buffer of
+   * that size outside the heap, which the C library does not give back when the thread ends.
+   */
+  static Map<String, String> readSockets(Path tables) {
     Map<String, String> found = new HashMap<>();
     for (String table : List.of("tcp", "tcp6")) {
-      RunFolder.read(TABLES.resolve(table))
-          .orElse("")
-          .lines()
-          .skip(1)
-          .filter(line -> !line.contains(TIME_WAIT))
-          // sl, local address:port, remote address:port, six more, inode
-          .map(line -> SPACES.split(line.strip(), 11))
-          .forEach(row -> found.put(port(row[1]) + " " + port(row[2]), "socket:[" + row[9] + "]"));
+      try (BufferedReader reader = Files.newBufferedReader(tables.resolve(table))) {
+        reader
+            .lines()
+            .skip(1)
+            .filter(line -> !line.contains(TIME_WAIT))
+            // sl, local address:port, remote address:port, six more, inode
+            .map(line -> SPACES.split(line.strip(), 11))
+            .forEach(
+                row -> found.put(port(row[1]) + " " + port(row[2]), "socket:[" + row[9] + "]"));
+      } catch (NoSuchFileException e) {
+        // A kernel with no IPv6 has no such table.
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
     return found;
   }
