@@ -6,6 +6,16 @@ Recorded in the project's own manual. **Partly open.**
 
 **Fix.** `Narrowing` knows that room. It cuts any window that may exceed it, and takes the earliest wrong slices that fit. The copies differ in those that are left out, so each is then asked for the other receipts of a suspect transfer. An entry's count covers only the slices that were searched.
 
-**Still open.** Slices are of positions, so they can be compared only where all copies share those. Others would need slices by transfer, which was not tried. Nor is a single slice cut again.
+**Copies with positions of their own.** `AlignedCuts` takes 63 landmark transfers from the copy that groups its commits most, and ends each copy's slices where it has them. It fetches only receipts, of one copy at a time, and only for a window that may not fit.
+A landmark that is missing or out of place joins the slices around it. Two other cuts were dropped on paper. By a count of receipts, one skipped commit shifts every later slice. By a hash of the transfer, the earliest wrong slice cannot be told.
 
-**Test.** `SearchCapSimulationTest`; its case with own positions is expected to fail.
+Sweeps of every kind of bug with room for 15 transfers held in all of 120 schedules, with a borrower, with harness faults or with shared numbers. Before them, 57 of 60 with own positions were right. Two of the others showed [false bounds](bounds-from-another-copys-snapshot.md), and the third is below.
+A sweep with shared positions showed [a false proof](proven-first-after-an-unsearched-window.md). None of this has run on real processes, where a window must have some 700,000 transfers.
+
+**Still open.**
+
+- A history that is worked out from reads has all sound commits at one position, which cannot be cut. Nor is a reading with a gap cut, or a single slice cut again.
+- Wrong slices that do not fit are left out. A transfer that a copy moved across a heartbeat may then be seen on one side only, and the sound copies are blamed for lacking it. It took 50 such strikes.
+  Asking later windows for every transfer of an earlier exhibit was tried. Their slices did not fit either, so it was taken out.
+
+**Tests.** `AlignedCutsTest` and `SearchCapSimulationTest`, whose case with no history is expected to fail.

@@ -1,31 +1,36 @@
 package io.ledgerwatch.audit.capture;
 
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+
 /**
- * Some of the equal slices into which the versions of a window are cut.
+ * Some of the slices into which one copy's versions of a window are cut.
  *
- * @param after the version before the first slice
- * @param width how many versions a slice has
+ * @param ends the last version of each slice but the last, in order
  * @param chosen a bit for each slice
  */
-public record Versions(long after, long width, long chosen) {
+public record Versions(List<Long> ends, long chosen) {
   public static final int SLICES = Long.SIZE;
-  public static final Versions ALL = new Versions(0, Long.MAX_VALUE, -1);
+  public static final Versions ALL = new Versions(List.of(), -1);
 
-  /** Cuts the versions above one and up to another, and chooses none. */
+  /** Cuts the versions above one and up to another into equal slices, and chooses none. */
   public static Versions cut(long after, long through) {
-    return new Versions(after, 1 + Math.max(0, through - after - 1) / SLICES, 0);
+    long width = 1 + Math.max(0, through - after - 1) / SLICES;
+    return new Versions(
+        LongStream.range(1, SLICES).map(slice -> after + slice * width).boxed().toList(), 0);
   }
 
   /** A version that the store should not have listed counts with the nearest slice. */
   public int slice(long version) {
-    return version <= after ? 0 : (int) Math.min(SLICES - 1, (version - after - 1) / width);
+    if (ends.isEmpty()) {
+      return 0;
+    }
+    int at = Collections.binarySearch(ends, version);
+    return at >= 0 ? at : -at - 1;
   }
 
   public boolean has(long version) {
     return (chosen >>> slice(version) & 1) != 0;
-  }
-
-  public Versions with(int slice) {
-    return new Versions(after, width, chosen | 1L << slice);
   }
 }

@@ -125,11 +125,11 @@ public final class CaptureCalls {
   }
 
   static Out write(Out out, Versions versions) {
-    return out.unsigned(versions.after()).unsigned(versions.width()).fixed(versions.chosen());
+    return Codec.writeNumbers(out, versions.ends()).fixed(versions.chosen());
   }
 
   static Versions versions(In in) {
-    return new Versions(in.unsigned(), in.unsigned(), in.fixed());
+    return new Versions(Codec.list(in, In::unsigned), in.fixed());
   }
 
   static Out encode(PieceTally tally) {

@@ -296,7 +296,7 @@ public final class Searches {
   private Window examinedThrough(String copy) {
     return Stream.of(
             unexplained(copy).stream(),
-            failedWindows().filter(one -> one.failsBesideAGapOf(copy)),
+            failedWindows().filter(one -> one.failsBesideAGapOf(copy) || histories.isUnread(one)),
             audit.windows().gapBeforeAFailure(copy).stream(),
             Stream.ofNullable(kept).flatMap(some -> some.unusable(copy)))
         .flatMap(some -> some)

@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
@@ -251,11 +252,30 @@ final class SnapshotExaminer {
                 sum.get(0).equals(base.snapshot.total().rows())
                     ? narrow(base, snapshot, List.of(served(end, copy)))
                     : CompletableFuture.completedFuture(List.<KeyRange>of()))
-        .thenCompose(
-            ranges ->
-                Futures.all(
-                    ranges.stream().map(range -> rows(end, copy, base, snapshot, range)).toList()))
+        .thenCompose(ranges -> rowsOf(end, copy, base, snapshot, ranges));
+  }
+
+  private CompletableFuture<List<Exhibit.Row>> rowsOf(
+      Window end, String copy, Base base, List<Piece> snapshot, List<KeyRange> ranges) {
+    return Futures.all(
+            ranges.stream()
+                .limit(MAX_RANGES)
+                .map(range -> rowsOrParts(end, copy, base, snapshot, range))
+                .toList())
         .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
+  }
+
+  /** Hot accounts can have more history than one answer holds. Their range is then cut again. */
+  private CompletableFuture<List<Exhibit.Row>> rowsOrParts(
+      Window end, String copy, Base base, List<Piece> snapshot, KeyRange range) {
+    return rows(end, copy, base, snapshot, range)
+        .exceptionallyComposeAsync(
+            failure ->
+                failure.getCause() instanceof StoreException && width(range) > 1
+                    ? differingParts(base, snapshot, range)
+                        .thenCompose(parts -> rowsOf(end, copy, base, snapshot, parts))
+                    : CompletableFuture.failedFuture(failure),
+            loop);
   }
 
   /** The keys of a failed snapshot, of which the copy may have served only a piece. */
@@ -265,11 +285,11 @@ final class SnapshotExaminer {
         : end.failedPieces(copy).get(0).range();
   }
 
+  /** Another copy's row at the same heartbeat does not say until when this copy's was right. */
   private CompletableFuture<List<Exhibit.Row>> acrossGap(
       Window end, String copy, Base base, List<Exhibit.Row> rows) {
     Window start = windows.lastSnapshot(end, copy);
-    if (!windows.between(start, end, copy).isGap()
-        || !auditors.layout().members().contains(base.copy)) {
+    if (!base.window.equals(end) || !auditors.layout().members().contains(base.copy)) {
       return CompletableFuture.completedFuture(rows);
     }
     GapExaminer bridge = new GapExaminer(loop, auditors, windows, start, end, base.copy);

@@ -48,6 +48,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -65,9 +66,12 @@ final class WindowExaminer {
   /** Where the second answers differ from the first, and whether all of them came. */
   private record Again(List<Exhibit.Listing> listings, boolean answered) {}
 
-  /** The rows that were fetched of a window, and what they show. */
+  /** The rows that were fetched of a window, at these versions of each copy, and what they show. */
   private record Found(
-      List<Side> sides, Versions versions, WindowSearch search, Set<TransferId> known) {}
+      List<Side> sides,
+      Function<String, Versions> versions,
+      WindowSearch search,
+      Set<TransferId> known) {}
 
   private final Loop loop;
   private final Auditors auditors;
@@ -91,6 +95,9 @@ final class WindowExaminer {
   /** For each window that was examined, where every copy has its heartbeat. */
   private final Map<Long, Exhibit> numberings = new TreeMap<>();
 
+  /** The windows whose rows have been asked for. */
+  private final Set<Long> searched = new HashSet<>();
+
   WindowExaminer(
       Auditors auditors,
       Ledger ledger,
@@ -113,6 +120,11 @@ final class WindowExaminer {
     return !withdrawn(copy).subSet(after, false, through, true).isEmpty();
   }
 
+  /** Whether a window has been searched in vain, so that it may hide an earlier bad commit. */
+  boolean isUnread(Window window) {
+    return searched.contains(window.ordinal()) && !differing.containsKey(window.ordinal());
+  }
+
   /**
    * Files what the window shows. Completes with whether every copy and every outcome could be had.
    */
@@ -130,7 +142,10 @@ final class WindowExaminer {
       readings.put(copy, whole.isGap() ? end.history(copy) : whole);
     }
     readings.values().removeIf(reading -> reading.pieces().isEmpty());
-    return Narrowing.of(loop, auditors, readings)
+    if (!readings.isEmpty()) {
+      searched.add(end.ordinal());
+    }
+    return Narrowing.of(loop, auditors, slowWork, readings)
         .thenCompose(narrowing -> find(start, end, readings, narrowing))
         .thenCompose(
             found ->
@@ -144,7 +159,9 @@ final class WindowExaminer {
   /** Fetches rows until they hold every receipt of the transfers that they put in doubt. */
   private CompletableFuture<Optional<Found>> find(
       Window start, Window end, Map<String, TalliedRead> readings, Narrowing narrowing) {
-    return histories(readings, narrowing.versions())
+    Function<String, Versions> versions =
+        copy -> narrowing.versions(Objects.requireNonNull(readings.get(copy)));
+    return histories(readings, versions)
         .thenCompose(
             histories -> {
               if (histories.isEmpty()) {
@@ -154,7 +171,7 @@ final class WindowExaminer {
                   histories.entrySet().stream()
                       .map(entry -> side(entry.getKey(), entry.getValue(), start, end))
                       .toList();
-              CompletableFuture<Found> searched = search(start, end, sides, narrowing.versions());
+              CompletableFuture<Found> searched = search(start, end, sides, versions);
               return narrowing.equals(Narrowing.NONE)
                   ? searched.thenApply(Optional::of)
                   : searched.thenComposeAsync(
@@ -183,7 +200,7 @@ final class WindowExaminer {
 
   /** Copies whose tallies are equal in every way gave the same answer, so one speaks for all. */
   private CompletableFuture<Map<String, CapturedHistory>> histories(
-      Map<String, TalliedRead> readings, Versions versions) {
+      Map<String, TalliedRead> readings, Function<String, Versions> versions) {
     Map<PieceTally, CompletableFuture<CapturedHistory>> byTally = new HashMap<>();
     return auditors
         .patience()
@@ -196,7 +213,7 @@ final class WindowExaminer {
               Supplier<CompletableFuture<CapturedHistory>> own =
                   () ->
                       auditors
-                          .captured(reading.pieces(), versions)
+                          .captured(reading.pieces(), versions.apply(copy))
                           .thenApplyAsync(CapturedHistory::new, slowWork);
               return byTally.compute(
                   reading.total(),
@@ -226,7 +243,7 @@ final class WindowExaminer {
   }
 
   private CompletableFuture<Found> search(
-      Window start, Window end, List<Side> sides, Versions versions) {
+      Window start, Window end, List<Side> sides, Function<String, Versions> versions) {
     Bank bank = keeper.judge().setting().bank();
     long after = audit.windows().position(start);
     List<TransferId> suspects = audit.ledger().suspects(end.ordinal());
@@ -376,7 +393,11 @@ final class WindowExaminer {
 
   /** A listing that was wrong only once is a wrong read, and no commit is to blame for it. */
   private CompletableFuture<Again> askAgain(
-      Window start, Window end, List<Side> sides, Versions versions, List<Exhibit> faulty) {
+      Window start,
+      Window end,
+      List<Side> sides,
+      Function<String, Versions> versions,
+      List<Exhibit> faulty) {
     Set<Question> questions = new LinkedHashSet<>();
     for (Exhibit exhibit : faulty) {
       keeper.judge().anomalies(exhibit).stream()
@@ -402,7 +423,9 @@ final class WindowExaminer {
                     .thenApply(
                         again ->
                             new Capture(
-                                List.of(), List.of(again.changesIn(KeyRange.ALL, versions)))))
+                                List.of(),
+                                List.of(
+                                    again.changesIn(KeyRange.ALL, versions.apply(question.copy))))))
         .thenApply(
             answers ->
                 new Again(

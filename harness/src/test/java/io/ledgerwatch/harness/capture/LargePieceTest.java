@@ -65,7 +65,7 @@ class LargePieceTest {
 
   @Test
   void theRowsOfOneSliceAreGivenThoughAllAreRefused() {
-    requireAlike(CaptureCalls.ROWS, rows(SLICES.with(7)));
+    requireAlike(CaptureCalls.ROWS, rows(new Versions(SLICES.ends(), 1L << 7)));
 
     assertThat(ask("small", CaptureCalls.ROWS, rows(Versions.ALL))).isCompletedExceptionally();
   }

@@ -11,11 +11,13 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Tallier;
 import io.ledgerwatch.audit.capture.Versions;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.search.CapturedHistory;
 import io.ledgerwatch.audit.search.WindowSearch;
+import io.ledgerwatch.harness.check.TalliedRead;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,16 +56,20 @@ class NarrowingTest {
           wrong == Wrong.TWICE_ON_BOTH ? List.of(new TransferId(STREAM, one)) : List.of();
 
       Versions cut = Versions.cut(0, COMMITS);
+      TalliedRead reading =
+          new TalliedRead(
+              List.of(Piece.history("a", KeyRange.ALL, 0, COMMITS)), PieceTally.ZERO, List.of());
       Narrowing first =
           Narrowing.of(
-              cut,
-              List.of(List.of(Piece.history("a", KeyRange.ALL, 0, COMMITS))),
-              copies.stream().map(copy -> Tallier.slices(BANK, copy, cut)).toList(),
+              copies.stream()
+                  .map(
+                      copy ->
+                          new Narrowing.Sliced(reading, cut, Tallier.slices(BANK, copy, cut), true))
+                  .toList(),
               Long.MAX_VALUE);
+      List<TransferId> involved = search(copies, first.versions(reading), suspects).involved();
       Versions versions =
-          first
-              .with(copies.get(0), search(copies, first.versions(), suspects).involved())
-              .versions();
+          first.with(first.slicesOf(reading, copies.get(0), involved)).versions(reading);
       WindowSearch few = search(copies, versions, suspects);
       WindowSearch whole = search(copies, Versions.ALL, suspects);
 

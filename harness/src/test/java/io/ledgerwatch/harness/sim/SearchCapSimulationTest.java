@@ -1,11 +1,17 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.capture.AuditorRoom;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
 import io.ledgerwatch.testing.KnownIssue;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** A commit is torn, and the lead auditor has room for only so much of the history around it. */
@@ -15,6 +21,7 @@ class SearchCapSimulationTest {
   @Test
   void theCommitIsNamedIfThatHistoryFits() {
     play(ANY, 1);
+    withNoHistory(ANY);
   }
 
   @Test
@@ -28,25 +35,105 @@ class SearchCapSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a window is cut into slices only where all copies have the same positions",
-      failsWith = "no entry for TORN_COMMIT.*FAIL.*: commit null")
   void alsoIfEachCopyHasItsOwnPositions() {
     play(200, 1, Mode.OWN_POSITIONS);
+    play(300, 40, Mode.OWN_POSITIONS);
+  }
+
+  @Test
+  void soIsOneThatAFollowerWithPositionsOfItsOwnHasSkipped() {
+    play(300, () -> new Plant(Bug.SKIPPED_ENTRY, "follower", 1), Mode.DOWNSTREAM);
+  }
+
+  @Test
+  void damageAtRestLiesWithinItsBoundsThoughTheHistoryOfItsNeighboursDoesNotFit() {
+    play(200, () -> new Plant(Bug.BIT_ROT, "replica-1", 1));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a history that is worked out from reads is not cut into slices",
+      failsWith = "no commit is named.*FAIL.*: commit null")
+  void andIfTheStoreHasNoHistory() {
+    withNoHistory(400);
+  }
+
+  /** A position's commits do not fit, but those of later windows with few transfers do. */
+  @Test
+  void noCommitIsProvenFirstAfterAWindowThatCouldNotBeSearched() {
+    Schedules.requireAllHold(
+        4,
+        Schedules.where(
+            seed ->
+                new BugSchedule(seed, SearchCapSimulationTest::busy) {
+                  @Override
+                  void plan() {
+                    troubled = false;
+                    reading = false;
+                    room = new AuditorRoom(ANY, ANY, 1500, ANY, ANY, ANY);
+                    underLoad(1000, 2000, () -> arm(new Plant(Bug.LATE_LEG, "replica-2", 1)));
+                  }
+
+                  @Override
+                  void judge(RunState report) {
+                    require(
+                        report.findings().stream()
+                            .filter(Finding::firstProven)
+                            .allMatch(entry -> isFirst(entry, plants.get(0))),
+                        Broken.Invariant.RIGHT_FINDING,
+                        "a later commit is proven first",
+                        report);
+                  }
+                },
+            drawn -> drawn.modes.equals(Set.of(Mode.SHARED_POSITIONS))));
+  }
+
+  private static void withNoHistory(long answerBytes) {
+    play(
+        SearchCapSimulationTest::busy,
+        answerBytes,
+        () -> new Plant(Bug.TORN_COMMIT, null, 1),
+        Mode.NO_HISTORY);
+  }
+
+  /** At this rate each window has dozens of transfers. */
+  private static RunSpec busy(RunSpec drawn) {
+    return Specs.of(new Bank(drawn.bank().seed(), 1000, 1_000_000, 0, 5), 4, 200, 2, 1, 3);
   }
 
   private static void play(long answerBytes, int strikes, Mode... modes) {
+    play(answerBytes, () -> new Plant(Bug.TORN_COMMIT, null, strikes), modes);
+  }
+
+  private static void play(long answerBytes, Supplier<Plant> plant, Mode... modes) {
+    play(UnaryOperator.identity(), answerBytes, plant, modes);
+  }
+
+  private static void play(
+      UnaryOperator<RunSpec> change, long answerBytes, Supplier<Plant> plant, Mode... modes) {
     Schedules.requireAllHold(
         2,
         Schedules.where(
             seed ->
-                new BugSchedule(seed) {
+                new BugSchedule(seed, change) {
                   @Override
                   void plan() {
                     troubled = false;
                     reading = false;
                     room = new AuditorRoom(ANY, ANY, answerBytes, ANY, ANY, ANY);
-                    underLoad(2000, 3000, () -> arm(new Plant(Bug.TORN_COMMIT, null, strikes)));
+                    underLoad(2000, 3000, () -> arm(plant.get()));
+                  }
+
+                  /** With no history, the usual judge is content with bounds. */
+                  @Override
+                  void judge(RunState report) {
+                    super.judge(report);
+                    require(
+                        plants.get(0).bug() == Bug.BIT_ROT
+                            || report.findings().get(0).firstBadCommit() != null,
+                        Broken.Invariant.RIGHT_FINDING,
+                        "no commit is named",
+                        report);
                   }
                 },
             drawn -> drawn.modes.equals(Set.of(modes))));
