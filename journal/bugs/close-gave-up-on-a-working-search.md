@@ -10,4 +10,8 @@
 
 **Test.** `LittleRoomSimulationTest` gives each step of a search half of `max_pause`, and failed in both seeds before. Every simulated fleet with a bug must now close without giving up. It has not run on a real fleet.
 
+**Shown since.** The simulation of 500 machines, with a third killed or paused and a lost commit, closes in both cases.
+So did one run of 155 processes on a busy machine of 32 cores: 60 worker nodes, 8 log groups, 46 auditors, 4,000,000 accounts, 4,000 transfers a second, and 30 GB in all.
+With 44 nodes and the leader killed, a lost and a skipped commit were reported within 1.7 s, named within 3.7 s, and proven first. The close ended about 20 s after those nodes were started again. That bank and rate are far below the fleet's.
+
 **Cost.** A failed run can take longer to end, up to the close's limit of ten times `pass.max_pause`.

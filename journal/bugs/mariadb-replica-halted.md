@@ -8,4 +8,4 @@
 So it is unless the plan says `atomic = true`: any other copy may hold half a commit, and is never read as it is.
 Any stopped replication would be too wide: another pipeline may feed the tables, and be in the middle of a commit.
 
-**Test.** `HaltedReplicaTest`. `HaltedFollowerSimulationTest.soIsAnyOther` simulates a follower that is not atomic, and is expected to fail.
+**Test.** `HaltedReplicaTest`. `HaltedFollowerSimulationTest.soIsAnyOther` simulates a follower that is not atomic, which is now judged too.

@@ -123,7 +123,8 @@ final class Watchdog {
         ReasonCode.STORE_UNAVAILABLE,
         String.format(
             Locale.ROOT,
-            "For %s the store has committed nothing for any auditor, though %s is up and trying."
+            "For %s the store has committed nothing in time for any auditor, though %s is up and trying:"
+                + " it is down, or it or the network is very slow."
                 + " Every check had passed through version %d, with %,d transfers verified.",
             span,
             led.leader(),

@@ -63,7 +63,8 @@ class WatchdogTest {
     }
     Reason reason = watchdog.exhausted(TimeUnit.SECONDS.toNanos(19)).orElseThrow();
     assertThat(reason.code()).isEqualTo(ReasonCode.STORE_UNAVAILABLE);
-    assertThat(reason.text()).contains("version 1400", "1,200 transfers");
+    assertThat(reason.text())
+        .contains("version 1400", "1,200 transfers", "or the network is very slow");
   }
 
   @Test

@@ -3,16 +3,22 @@ package io.ledgerwatch.harness.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.RowHistory;
+import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.check.PassedWindows;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Plant;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +34,15 @@ class RereadSimulationTest {
   @Test
   void alsoWhileAnotherCopyIsDown() {
     Schedules.requireAllHold(1, Schedules.withNoMode(seed -> new Takeover(seed, true)));
+  }
+
+  /** At a million transfers a second, those seconds take the next leader as long again. */
+  @Test
+  @KnownIssue(
+      value = "a leader hands its work on only up to a snapshot that has been read",
+      failsWith = "old history was read again.*PASS")
+  void alsoIfSnapshotsAreAsFarApartAsInALargeBank() {
+    Schedules.requireAllHold(1, Schedules.withNoMode(SlowSnapshots::new));
   }
 
   @Test
@@ -68,7 +83,30 @@ class RereadSimulationTest {
     }
   }
 
-  private static final class Takeover extends RunSchedule {
+  private static final class SlowSnapshots extends Takeover {
+    private static final Duration SCAN = Duration.ofSeconds(12);
+    private boolean slow;
+
+    SlowSnapshots(long seed) {
+      super(seed, false);
+      underLoad(1, 100, () -> slow = true);
+    }
+
+    @Override
+    Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public CompletableFuture<Void> scan(
+            String copy, long version, KeyRange range, Consumer<Rows> pages) {
+          Duration takes = slow && range.contains(0) && range.contains(1) ? SCAN : Duration.ZERO;
+          return super.scan(copy, version, range, pages)
+              .thenCompose(read -> Futures.after(node, takes));
+        }
+      };
+    }
+  }
+
+  private static class Takeover extends RunSchedule {
     private final boolean copyDown;
     private long old;
     private boolean killed;

@@ -33,9 +33,10 @@ class SlowLinkSimulationTest {
             });
   }
 
+  /** A real launcher ends such a run after {@code max_pause}. The simulated one does not. */
   @Test
   @KnownIssue(
-      value = "workers take a log that is 1.6 s away for one with no quorum",
+      value = "a node whose answers take 1.6 s counts as down, even if all of them do",
       failsWith = "the load is not over")
   void andItsLoadEndsIfEveryLinkIsSlow() {
     Schedules.requireAllHold(
