@@ -136,10 +136,63 @@ class SecretsIT {
           .content()
           .contains("later ***", "blurted***", FETCHED);
       assertThat(dir.resolve("run/evidence/violation-1.zip")).exists();
-      expectNoSecretIn(dir.resolve("run"));
+      expectNoneIn(dir.resolve("run"), WORD);
       assertThat(dir.resolve("night/seed-1/logs/ready.log")).content().contains("blurted***");
-      expectNoSecretIn(dir.resolve("night"));
+      expectNoneIn(dir.resolve("night"), WORD);
     }
+  }
+
+  @Test
+  void norIsAClientsKeyOrAPasswordOfJavas() throws Exception {
+    Secured.makeCertificates(dir);
+    try (OwnEtcd store = new OwnEtcd(dir, "https", "--cert-file=cert.pem", "--key-file=key.pem")) {
+      String tls =
+          "store.options = {ca_file = '%1$s/ca.pem', cert_file = '%1$s/cert.pem', key_file = '%1$s/key.pem'}\n";
+
+      runAndPrint(PLAN.formatted(store.address()) + tls.formatted(dir), "key.pem cert.pem");
+      assertThat(dir.resolve("run/logs/member-1-fetched.log")).content().contains("CLIENT_SECRET=");
+    }
+  }
+
+  @Test
+  void norIsAThrowawayClustersKey() throws Exception {
+    runAndPrint(PLAN.replaceFirst("store.endpoints.*\n", ""), "run/data/login/key.pem");
+    assertThat(dir.resolve("run/logs/member-1-commands.log"))
+        .content()
+        .contains("CLIENT_SECRET=***");
+  }
+
+  /** A fault's command, and the one whose output is for the report, print every secret. */
+  private void runAndPrint(String plan, String files) throws Exception {
+    String print =
+        "env | grep 's3c[r]3t'; for f in %s run/state/secret; do cat $f; echo; done | tee -a printed"
+            .formatted(files);
+    Files.writeString(
+        dir.resolve("plan.toml"),
+        plan
+            + """
+            pass.min_load = 0.01
+            store.commands = {blurt = \"""%s\""", logs = \"""%1$s\"""}
+            faults = [{at = "1s", action = "blurt", target = "member-1"}]
+            """
+                .formatted(print));
+    Map<String, String> planted =
+        Map.of(
+            "PAGER_API_KEY", WORD + "-of-a-pager",
+            "CLIENT_SECRET", WORD + "-of-a-client",
+            "JAVA_TOOL_OPTIONS", "-Dhttp.proxyPassword=" + WORD + "-of-a-proxy");
+
+    String shown = ledgerwatch(planted, "run plan.toml --out run").expect(0);
+
+    String[] secrets =
+        Stream.concat(Stream.of(WORD), Files.readAllLines(dir.resolve("printed")).stream())
+            .filter(line -> line.equals(WORD) || line.matches("[^-].{19,}"))
+            .toArray(String[]::new);
+    assertThat(secrets).hasSizeGreaterThan(3);
+    // The JVM itself prints that variable, before any of the launcher's code runs.
+    assertThat(shown.replaceFirst("Picked up JAVA_TOOL_OPTIONS.*", "")).doesNotContain(secrets);
+    Files.deleteIfExists(dir.resolve("run/state/secret"));
+    expectNoneIn(dir.resolve("run"), secrets);
   }
 
   /**
@@ -180,10 +233,10 @@ class SecretsIT {
     return Program.ledgerwatch(dir, variables, words.split(" ", -1));
   }
 
-  private static void expectNoSecretIn(Path folder) throws IOException {
+  private static void expectNoneIn(Path folder, String... secrets) throws IOException {
     try (Stream<Path> files = Files.walk(folder)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
-        assertThat(Files.readString(file, ISO_8859_1)).as(file.toString()).doesNotContain(WORD);
+        assertThat(Files.readString(file, ISO_8859_1)).as(file.toString()).doesNotContain(secrets);
         if (Files.readString(file, ISO_8859_1).contains(FETCHED)) {
           assertThat(file.getFileSystem())
               .as("%s is packed", file)
@@ -194,7 +247,7 @@ class SecretsIT {
         }
         if (file.toString().endsWith(".zip")) {
           try (FileSystem zip = FileSystems.newFileSystem(file)) {
-            expectNoSecretIn(zip.getPath("/"));
+            expectNoneIn(zip.getPath("/"), secrets);
           }
         }
       }
