@@ -60,7 +60,7 @@ public final class Audit {
   private final Windows windows;
   private final Checks checks;
   private final ReadAudit reads;
-  private final ListAudit lists = new ListAudit();
+  private final ListAudit lists;
   private final DoubtAudit doubts;
   private final PathAudit paths;
   private final QueryAudit queries;
@@ -108,6 +108,7 @@ public final class Audit {
             keeper.facts().part(LastBalances.NONE),
             copy -> layout.kind(copy).downstream(),
             found -> FencedTransfers.find(scope, log, spec.bank(), found));
+    lists = new ListAudit(layout);
     doubts = new DoubtAudit(scope, auditors, windows, keeper);
     paths = new PathAudit(scope, store, keeper);
     PartAudit parts = new PartAudit(windows, this::advance);

@@ -1,11 +1,13 @@
 package io.ledgerwatch.harness.check;
 
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.harness.reads.FirstLists;
 import io.ledgerwatch.harness.reads.FirstLists.Listing;
 import io.ledgerwatch.harness.reads.ListedSums;
 import io.ledgerwatch.harness.reads.Suspicions;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +21,8 @@ import java.util.stream.Stream;
 /**
  * Holds the history that the audit has found sound against what readers were first given of it.
  * Where a copy was replaced before the audit read it, another copy's history between the same
- * heartbeats stands in.
+ * heartbeats stands in. The audit tallies only whole copies, so the list of one area is also held
+ * against another member's, in case the copy's other areas went unlisted.
  */
 final class ListAudit {
   /** A late list may begin many windows before it ends. */
@@ -27,8 +30,16 @@ final class ListAudit {
 
   private record Audited(long after, Heartbeat start, Heartbeat end, ListedSums sums) {}
 
+  private record OfAnArea(int part, Heartbeat start, Heartbeat end) {}
+
+  private final Layout layout;
+
   /** For each copy, its windows that have no gap, by the position at which they end. */
   private final Map<String, Map<Long, Audited>> audited = new TreeMap<>();
+
+  ListAudit(Layout layout) {
+    this.layout = layout;
+  }
 
   /** A suspicion for each copy whose past has changed, up to a window that is to be verified. */
   List<Suspicions> changedPasts(Windows windows, Window end, FirstLists first) {
@@ -51,13 +62,38 @@ final class ListAudit {
         }
       }
     }
-    return end.positions.keySet().stream()
-        .sorted()
-        .flatMap(
-            copy ->
-                firstChanged(audited.getOrDefault(copy, Map.of()), first.ofWhole(copy)).stream())
-        .map(ListAudit::suspicion)
-        .toList();
+    List<Suspicions> ofWholeCopies =
+        end.positions.keySet().stream()
+            .sorted()
+            .flatMap(
+                copy ->
+                    firstChanged(audited.getOrDefault(copy, Map.of()), first.ofWhole(copy))
+                        .stream())
+            .map(ListAudit::suspicion)
+            .toList();
+    return ofWholeCopies.isEmpty() ? differingAreas(first).stream().toList() : ofWholeCopies;
+  }
+
+  /** Between two heartbeats that the audit has passed, every member has the same commits. */
+  private Optional<Suspicions> differingAreas(FirstLists first) {
+    Set<Heartbeat> passed = new HashSet<>();
+    audited.values().forEach(its -> its.values().forEach(window -> passed.add(window.end)));
+    Map<OfAnArea, Listing> seen = new HashMap<>();
+    for (Listing one : first.stretches()) {
+      FirstLists.Stretch stretch = one.stretch();
+      if (stretch.parts() > 1
+          && one.continues()
+          && !layout.kind(stretch.copy()).downstream()
+          && passed.containsAll(List.of(stretch.start(), stretch.end()))) {
+        Listing other =
+            seen.putIfAbsent(new OfAnArea(one.part(), stretch.start(), stretch.end()), one);
+        if (other != null
+            && one.sums().differFrom(other.sums(), layout.promisesPositions(stretch.copy()))) {
+          return Optional.of(suspicion(other.stretch(), stretch));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   private Optional<FirstLists.Stretch> firstChanged(
@@ -124,6 +160,13 @@ final class ListAudit {
       }
     }
     return Optional.of(sums);
+  }
+
+  private static Suspicions suspicion(FirstLists.Stretch one, FirstLists.Stretch other) {
+    return Suspicions.lasting(
+        "the past of an area",
+        "%s and %s first listed different changes of the same keys between the same heartbeats, which the former has at its positions %d and %d. No restart or failover explains that."
+            .formatted(one.copy(), other.copy(), one.after(), one.through()));
   }
 
   private static Suspicions suspicion(FirstLists.Stretch stretch) {

@@ -39,14 +39,24 @@ public record ListedSums(long receipts, @Nullable Accounts accounts) {
         accounts == null || other.accounts == null ? null : accounts.plus(other.accounts));
   }
 
+  /**
+   * Whether two copies' lists of one area cannot be of the same commits. Only copies with the same
+   * positions must have as many changes.
+   */
+  public boolean differFrom(ListedSums other, boolean samePositions) {
+    return receipts != other.receipts
+        || (accounts != null
+            && other.accounts != null
+            && (samePositions
+                ? !accounts.equals(other.accounts)
+                : accounts.balances != other.accounts.balances));
+  }
+
   /** Whether these cannot be of the same changes as a list that has passed every check. */
   public boolean contradict(ListedSums sound) {
-    return receipts != sound.receipts
+    return differFrom(sound, false)
         || (accounts != null
             && sound.accounts != null
-            && (accounts.balances != sound.accounts.balances
-                || accounts.unreceipted != 0
-                || accounts.surplus > 0
-                || accounts.malformed > 0));
+            && (accounts.unreceipted != 0 || accounts.surplus > 0 || accounts.malformed > 0));
   }
 }

@@ -10,11 +10,14 @@ import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.sim.store.Mode;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +33,10 @@ class MendedPastSimulationTest {
     /** The copy is filled anew before the audit gets there, which then has a gap. */
     REPLACED(3),
     TWO_READERS(9),
+    /** The copy's other reader gets no lists around then. */
+    ONE_OF_TWO_READERS(9),
+    /** Nor do the readers of other copies. */
+    ONE_READER_OF_ALL(9),
     A_FLEET(18);
 
     private final int auditors;
@@ -51,10 +58,24 @@ class MendedPastSimulationTest {
     Schedules.requireAllHold(2, seed -> new MendedPast(seed, seed % 2 == 0, setup));
   }
 
+  @Test
+  void norIfAnotherAreaOfTheCopyWentUnlisted() {
+    Schedules.requireAllHold(2, seed -> new MendedPast(seed, false, Setup.ONE_OF_TWO_READERS));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "the audit has no tally of one area, so only another member's list can judge it",
+      failsWith = "the past has changed")
+  void norIfTheOtherCopiesDidToo() {
+    Schedules.requireAllHold(1, seed -> new MendedPast(seed, false, Setup.ONE_READER_OF_ALL));
+  }
+
   private static final class MendedPast extends RunSchedule {
     private final boolean wholeTransfer;
     private final Setup setup;
     private boolean armed;
+    private long unlistedUntil;
     private long position;
     private long account;
 
@@ -83,6 +104,9 @@ class MendedPastSimulationTest {
           Specs.LOAD.toMillis() - 2000,
           () -> {
             armed = true;
+            if (setup == Setup.ONE_OF_TWO_READERS || setup == Setup.ONE_READER_OF_ALL) {
+              unlistedUntil = world.nowNanos() + 2500 * World.MILLISECOND;
+            }
             if (setup == Setup.REPLACED) {
               world.after(
                   1500 * World.MILLISECOND,
@@ -95,10 +119,17 @@ class MendedPastSimulationTest {
     void judge(RunState report) {
       require(
           report.ending().reasons().stream()
-              .anyMatch(why -> why.text().startsWith("replica-1 first listed other changes")),
+              .anyMatch(
+                  why ->
+                      why.text().startsWith("replica-1 first listed other changes")
+                          || isOfOneArea(why.text())),
           Broken.Invariant.PASS_EARNED,
           "the past has changed",
           report);
+    }
+
+    private boolean isOfOneArea(String reason) {
+      return unlistedUntil > 0 && reason.matches(".*replica-1.* first listed different changes.*");
     }
 
     @Override
@@ -118,19 +149,27 @@ class MendedPastSimulationTest {
           return super.history()
               .map(
                   inner ->
-                      (copy, range, after, through, pages) ->
-                          inner.changes(
-                              copy,
-                              range,
-                              after,
-                              through,
-                              armed
-                                      && copy.equals("replica-1")
-                                      && WrongAnswerSchedule.isAReaderCalling()
-                                  ? page -> pages.accept(spoil(page))
-                                  : pages));
+                      (copy, range, after, through, pages) -> {
+                        boolean toAReader = armed && WrongAnswerSchedule.isAReaderCalling();
+                        boolean aimed = toAReader && copy.equals("replica-1");
+                        return toAReader && isUnlisted(copy, range)
+                            ? CompletableFuture.failedFuture(new IllegalStateException("no list"))
+                            : inner.changes(
+                                copy,
+                                range,
+                                after,
+                                through,
+                                aimed ? page -> pages.accept(spoil(page)) : pages);
+                      });
         }
       };
+    }
+
+    private boolean isUnlisted(String copy, KeyRange range) {
+      return world.nowNanos() < unlistedUntil
+          && (copy.equals("replica-1")
+              ? range.from() >= 1500 && Text.isAccount(range.from())
+              : setup == Setup.ONE_READER_OF_ALL);
     }
 
     private Changes spoil(Changes right) {
