@@ -4,6 +4,7 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
@@ -13,6 +14,7 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.harness.Futures;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls that all readers make, to some partitions of one copy. */
@@ -74,6 +76,38 @@ record CopyCalls(Store store, String copy, List<KeyRange> partitions) {
 
   CompletableFuture<Heartbeat> heartbeat() {
     return readNow(new long[] {Heartbeat.KEY}).thenApply(rows -> Heartbeat.read(rows.values(), 0));
+  }
+
+  /** The other members that must have this member's rows at each of its positions. */
+  List<CopyCalls> othersAtItsPositions() {
+    boolean numbered =
+        store.promises().contains(Promise.SAME_POSITIONS) && !store.kind(copy).downstream();
+    return store.copies().stream()
+        .filter(other -> numbered && !other.equals(copy) && !store.kind(other).downstream())
+        .map(other -> new CopyCalls(store, other))
+        .filter(CopyCalls::readsThePast)
+        .toList();
+  }
+
+  /** A heartbeat above a position that both copies have, so that no failover parts them there. */
+  CompletableFuture<Optional<Heartbeat>> laterHeartbeatSharedWith(CopyCalls other, long position) {
+    return newest()
+        .thenCombine(other.newest(), Math::min)
+        .thenCompose(
+            at ->
+                Futures.all(List.of(heartbeatAt(position), heartbeatAt(at), other.heartbeatAt(at))))
+        .thenApply(
+            shown ->
+                Optional.of(shown.get(1))
+                    .filter(
+                        later ->
+                            later.ordinal() > shown.get(0).ordinal()
+                                && later.equals(shown.get(2))));
+  }
+
+  private CompletableFuture<Heartbeat> heartbeatAt(long position) {
+    return read(position, new long[] {Heartbeat.KEY})
+        .thenApply(rows -> Heartbeat.read(rows.values(), 0));
   }
 
   /** The pages of several ranges, with up to {@code most} changes of each. */

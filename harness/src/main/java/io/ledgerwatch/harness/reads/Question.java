@@ -14,6 +14,7 @@ import io.ledgerwatch.harness.reads.Answer.Plain;
 import io.ledgerwatch.harness.reads.Answer.StillWrong;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
@@ -130,16 +131,53 @@ public sealed interface Question extends Suspicion.OfARead
     @Override
     public CompletableFuture<Answer> ask(CopyCalls copy) {
       return copy.read(read.position(), new long[] {read.key()})
-          .<Answer>thenApply(
+          .thenCompose(
               again ->
                   Objects.equals(Text.of(again.values(), 0), read.right())
-                      ? new Contradicted(read)
-                      : Plain.STORED)
+                      ? CompletableFuture.<Answer>completedFuture(new Contradicted(read))
+                      : askTheOthers(copy))
           .exceptionallyCompose(
               failure ->
                   CopyCalls.isCollected(failure)
                       ? askTooLate(copy)
                       : CompletableFuture.failedFuture(failure));
+    }
+
+    /**
+     * The copy stores what was read. Another transfer may have undone the leg, and then the other
+     * members have that balance too.
+     */
+    private CompletableFuture<Answer> askTheOthers(CopyCalls copy) {
+      CompletableFuture<Answer> answer = CompletableFuture.completedFuture(Plain.STORED);
+      for (CopyCalls other : copy.othersAtItsPositions()) {
+        answer =
+            answer.thenCompose(
+                soFar ->
+                    soFar.clears()
+                        ? compare(copy, other).exceptionally(away -> Plain.STORED)
+                        : CompletableFuture.completedFuture(soFar));
+      }
+      return answer;
+    }
+
+    private CompletableFuture<Answer> compare(CopyCalls copy, CopyCalls other) {
+      return other
+          .read(read.position(), new long[] {read.key()})
+          .thenCompose(
+              theirs ->
+                  Objects.equals(Text.of(theirs.values(), 0), read.got())
+                      ? CompletableFuture.completedFuture(Plain.STORED)
+                      : copy.laterHeartbeatSharedWith(other, read.position())
+                          .thenApply(shared -> differs(copy, shared)));
+    }
+
+    /** The audit names the wrong row, unless the copy is replaced first. Then this bars a pass. */
+    private Answer differs(CopyCalls copy, Optional<Heartbeat> shared) {
+      WrongReads reads = WrongReads.one(copy.copy(), read);
+      return shared
+          .<Answer>map(
+              later -> new ForTheAudit(new ReadDoubt(reads, later, later, null, false, true)))
+          .orElse(Plain.NONE_YET);
     }
 
     /**

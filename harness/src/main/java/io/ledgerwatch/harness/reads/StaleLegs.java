@@ -139,7 +139,9 @@ final class StaleLegs {
             if (answer instanceof Answer.Contradicted) {
               book.prove(reads(one, How.SECOND_READ), one.saved);
             }
-            if (failure == null) {
+            if (answer instanceof Answer.ForTheAudit passed && one.saved != null) {
+              book.replace(one.saved, passed.doubt());
+            } else if (failure == null) {
               clear(one);
             }
           });

@@ -1,0 +1,74 @@
+package io.ledgerwatch.harness.reads;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.Promise;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.WrongReads.How;
+import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.testing.KnownIssue;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A transfer took account 7 from 100 to 95. Beside its receipt, the replica reads 100 each time.
+ */
+class SamePositionTest {
+  private static final long ACCOUNT = 7;
+
+  private final World world = new World(1);
+  private final MisreadStore store = new MisreadStore(world, new Bank(1, 100, 10_000, 0, 5));
+  private final CopyCalls replica =
+      new CopyCalls(store.connect(world.start("worker")), "replica-1");
+  private long position = store.commit(Map.of(ACCOUNT, Decimal.bytes(95)));
+
+  @Test
+  void thatIsRightIfAnotherTransferPutTheBalanceBack() {
+    position = store.commit(Map.of(ACCOUNT, Decimal.bytes(100)));
+
+    assertThat(answer().clears()).isTrue();
+  }
+
+  @Test
+  void ifAnotherMemberHasTheLegThereTheReadOutlivesAReplacement() {
+    leaveTheLegOut();
+    assertThat(answer()).as("while they may be on two branches").isEqualTo(Answer.Plain.NONE_YET);
+
+    beat();
+
+    assertThat(answer()).isInstanceOf(Answer.ForTheAudit.class);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "with no other member at that position, the row is left to the audit",
+      failsWith = "the wrong row is forgotten")
+  void soItDoesWhereMembersHaveTheirOwnPositions() {
+    store.promises.remove(Promise.SAME_POSITIONS);
+    leaveTheLegOut();
+    beat();
+
+    assertThat(answer().clears()).as("the wrong row is forgotten").isFalse();
+  }
+
+  private void leaveTheLegOut() {
+    store.misread = (copy, key, asked) -> copy.equals("replica-1") && key == ACCOUNT ? 1 : asked;
+  }
+
+  private void beat() {
+    store.commit(Map.of(Heartbeat.KEY, new Heartbeat(5, 5, 1).bytes()));
+  }
+
+  private Answer answer() {
+    CompletableFuture<Answer> answer =
+        new Question.SamePosition(new Row(How.SECOND_READ, ACCOUNT, position, "100", "95"))
+            .ask(replica);
+    world.runUntil(answer::isDone, Duration.ofSeconds(1));
+    return answer.join();
+  }
+}
