@@ -9,7 +9,7 @@
 
 **Fix.** With no position, a member replays only if its tokens have changed since it was last whole, or its earlier totals had positions. After a short total the copy is asked on. Once it shows a later heartbeat under the same tokens, that is saved, and no reload excuses the total. The entry no longer says that the stored rows passed their checks, as they may have been replaced unread.
 
-**A wrong first try.** It took unchanged tokens for proof, also where there were none, or the store chose the member. A model tester of the fix had a wiped member accused in both ways. Such a total now goes by the tokens of all members since the opening. With neither position nor tokens, no observer can tell an empty total from a member that is replaying, and it is asked for again.
+**A wrong first try.** It took unchanged tokens for proof, also where there were none, or the store chose the member. A model tester of the fix had a wiped member accused in both ways. Such a total now goes by the tokens of all members since the opening. That was later [replaced](empty-after-a-restart.md) by a read of the heartbeat before each total.
 
 The same tester had a bad clone pass: the totals that were asked for meanwhile were not judged. One that is wrong under the new tokens, at a later heartbeat, now takes the place of the first (`CLONE_SHORT_LONG_BEFORE_A_REPLACEMENT`).
 

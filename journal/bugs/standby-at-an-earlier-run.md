@@ -9,7 +9,7 @@
 **Fix.**
 
 - Each heartbeat takes the top 20 bits of its nonce from the one before, so they name the run. The row's format is as before.
-- `AfterTheOpening` goes by the heartbeat in each snapshot and total. It withholds another run's. It withholds one from before the opening only until the copy has been that far since it last started, so an empty read is still a wrong one.
+- `AfterTheOpening` goes by the heartbeat in each snapshot. It withholds one of another run, or from before the opening, [only while the copy may be replaying](empty-after-a-restart.md).
 - A heartbeat is never built on another run's. The store then counts as back at nothing.
 - On a real store, a run's epochs start where its number says. Runs with a follower already started at random.
 

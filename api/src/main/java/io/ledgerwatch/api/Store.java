@@ -37,7 +37,10 @@ public interface Store extends AutoCloseable {
    */
   CompletableFuture<Void> fill(KeyRange range, byte[] value);
 
-  /** The highest version through which the whole of this copy, or its history, can be read now. */
+  /**
+   * The highest version through which the whole of this copy, or its history, can be read now. A
+   * copy that shares a history says how far it has applied it.
+   */
   CompletableFuture<Long> newest(String copy);
 
   /** The same for some of its {@link #partitions}, which a store can tell without the others. */

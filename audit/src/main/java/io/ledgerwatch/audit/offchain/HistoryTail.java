@@ -57,7 +57,7 @@ public record HistoryTail(List<Exhibit.Change> changes) {
   /**
    * The first commits that are wrong in themselves. A wrong amount is not one of them: with no
    * other copy to compare, it may only have replaced a damaged row. Nor is a leg that is left out
-   * and whose account is right now, which a damaged row may have had no need of.
+   * and whose account is right now, which a damaged row may have had no need of, or has no row.
    *
    * @param position gives the members' position for one of the copy's own
    * @param wrong the accounts that do not follow from the copy's slots now
@@ -79,7 +79,10 @@ public record HistoryTail(List<Exhibit.Change> changes) {
     boolean lacksALeg = anomaly.kind() == Kind.MISSING_LEG && !anomaly.transfers().isEmpty();
     return lacksALeg
         ? anomaly.accounts().stream()
-            .anyMatch(account -> wrong.stream().anyMatch(row -> row.key() == account.account()))
+            .anyMatch(
+                account ->
+                    wrong.stream()
+                        .anyMatch(row -> row.key() == account.account() && row.is() != null))
         : anomaly.kind() != Kind.WRONG_AMOUNT;
   }
 

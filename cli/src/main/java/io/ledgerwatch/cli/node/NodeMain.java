@@ -82,16 +82,13 @@ public final class NodeMain {
         store -> CutOffStore.whenever(store, () -> cuts.hides(members));
     Optional<String> mark = fleetRun.map(Identity::run).or(() -> RunFolder.read(folder.claimed()));
     UnaryOperator<Store> leased =
-        real -> {
-          Store store = mark.isPresent() ? new AfterTheOpening(real) : real;
-          return fleetRun.map(run -> leased(store, wiring, run)).orElse(store);
-        };
+        store -> fleetRun.map(run -> leased(store, wiring, run)).orElse(store);
     return switch (role) {
       case WORKER, LOG, AUDITOR ->
           HarnessNode.start(
               wiring.spec(),
               network,
-              connection.openHarnessStore(leased, partitioned),
+              connection.openHarnessStore(leased, partitioned, mark.isPresent()),
               data,
               new TenthsFile(folder.tenths(name)),
               mark.map(RunMark::epochs).orElse(EpochRange.ALL));

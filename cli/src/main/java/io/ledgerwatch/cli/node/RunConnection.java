@@ -20,10 +20,12 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
 /** One process's way to the nodes of a run, and to its store. */
@@ -71,16 +73,31 @@ public final class RunConnection implements AutoCloseable {
 
   /**
    * Opens the store as a harness node has it: with followers, behind partitions, inside wrappers.
+   *
+   * @param claimed whether the run has claimed tables that earlier runs may have used
    */
-  Store openHarnessStore(UnaryOperator<Store> leased, UnaryOperator<Store> partitioned) {
-    Store store = openStore(real -> partitioned.apply(leased.apply(real)));
-    for (Follower follower : wiring.followers()) {
-      store = new WithFollower(store, follower, open(follower, partitioned));
-    }
+  Store openHarnessStore(
+      UnaryOperator<Store> leased, UnaryOperator<Store> partitioned, boolean claimed) {
+    Store members = openStore(real -> partitioned.apply(leased.apply(real)));
+    Store store =
+        join(members, wiring.followers(), one -> open(one, partitioned), claimed, System::nanoTime);
     for (StoreWrapper wrapper : adapters().wrappers()) {
       store = wrapper.wrap(store, network.self(), wiring.settings());
     }
     return store;
+  }
+
+  static Store join(
+      Store members,
+      List<Follower> followers,
+      Function<Follower, Store> open,
+      boolean claimed,
+      LongSupplier nanoTime) {
+    Store all = members;
+    for (Follower follower : followers) {
+      all = new WithFollower(all, follower, open.apply(follower));
+    }
+    return claimed ? new AfterTheOpening(all, nanoTime) : all;
   }
 
   /** Opens, from any bookmark, the log that this node reads. */

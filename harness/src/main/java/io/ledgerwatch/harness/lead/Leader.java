@@ -150,6 +150,7 @@ public final class Leader {
         TotalWatch.start(
             scope,
             keeper,
+            tools.store(),
             auditors.layout(),
             () -> Optional.ofNullable(work).map(now -> now.audit.standing()));
     pin = new Pin(scope, tools.store().pins(), keeper);

@@ -3,8 +3,8 @@ package io.ledgerwatch.harness.lead;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.OwnTotal;
+import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
@@ -13,14 +13,15 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.OwnSums;
+import io.ledgerwatch.harness.reads.Refills;
 import io.ledgerwatch.wire.Loop;
-import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  * Asks one copy for its own total, again and again under load, and once more after it. The close
  * waits for the one under way and for that last one. A wrong one is filed only when the audit has
  * verified the stored rows beyond it. If those are wrong, other checks say more.
+ *
+ * <p>A copy that replays its log comes by totals from before the load. So its heartbeat is read
+ * first. If that shows the open bank, the total must too. If not, the copy still owes one, and
+ * whether it may be so far back is judged by its reads.
  */
 final class TotalWatch {
   private static final Duration PERIOD = Duration.ofMillis(100);
@@ -52,10 +57,17 @@ final class TotalWatch {
   /** How many sums in a row must lack accounts on a follower that shows no sign of a reload. */
   private static final int SHORT_SUMS = 2;
 
-  private static final String NO_TOKENS = text(CopyState.UNKNOWN);
+  /**
+   * What was seen just before a total was asked for, of each copy that could give it.
+   *
+   * @param heartbeat the earliest that any showed; none if one gave no answer
+   * @param tokens their lives and histories after that
+   */
+  private record Look(Heartbeat heartbeat, String tokens) {}
 
   private final Loop loop;
   private final FactKeeper keeper;
+  private final Store store;
   private final Layout layout;
   private final Supplier<Optional<AuditStatus>> audit;
   private final OwnTotal total;
@@ -66,19 +78,20 @@ final class TotalWatch {
   private long longestNanos;
   private int shortInARow;
   private boolean excused;
-  private @Nullable String openingTokens;
   private long dueAt;
   private long lastNanos;
 
   private TotalWatch(
       Loop loop,
       FactKeeper keeper,
+      Store store,
       Layout layout,
       Supplier<Optional<AuditStatus>> audit,
       OwnTotal total) {
     this.audit = audit;
     this.loop = loop;
     this.keeper = keeper;
+    this.store = store;
     this.layout = layout;
     this.total = total;
     name = name(total);
@@ -86,10 +99,15 @@ final class TotalWatch {
     loop.every(PERIOD, this::tick);
   }
 
+  /** Takes the store as its adapter gives it. */
   static List<TotalWatch> start(
-      Loop loop, FactKeeper keeper, Layout layout, Supplier<Optional<AuditStatus>> audit) {
+      Loop loop,
+      FactKeeper keeper,
+      Store store,
+      Layout layout,
+      Supplier<Optional<AuditStatus>> audit) {
     return OwnTotal.promisedBy(layout.store()).stream()
-        .map(total -> new TotalWatch(loop, keeper, layout, audit, total))
+        .map(total -> new TotalWatch(loop, keeper, store, layout, audit, total))
         .toList();
   }
 
@@ -127,20 +145,11 @@ final class TotalWatch {
     }
 
     OwnSums.Wrong wrong = sums.open(name).orElse(null);
-    if (wrong == null && wanted) {
-      ask(owed);
-    } else if (wrong != null && !isFiled(wrong) && verifiedBeyond(wrong).isPresent()) {
+    if (wrong != null && !isFiled(wrong) && verifiedBeyond(wrong).isPresent()) {
       settle(wrong);
-    } else if (wrong != null && wanted && mayBeAReload(wrong) && showsReloads()) {
-      seeWhetherItGoesOn(wrong);
-    } else if (facts.phase() == RunState.Phase.OPENING && openingTokens == null) {
-      unwanted = new CompletableFuture<>();
-      loop.when(
-          tokens(),
-          (tokens, failure) -> {
-            unwanted = null;
-            openingTokens = tokens;
-          });
+    } else if (wanted && (wrong == null || mayBeAReload(wrong))) {
+      // The audit may come long after a reload that would excuse it, so it is not waited for.
+      ask(owed);
     }
   }
 
@@ -150,7 +159,7 @@ final class TotalWatch {
     CompletableFuture<Void> mine = new CompletableFuture<>();
     unwanted = mine;
     askedAt = loop.nanoTime();
-    CompletableFuture<String> before = tokens();
+    CompletableFuture<Look> before = look();
     loop.when(
         before.thenCompose(known -> total.query().ask(mine)),
         (answer, failure) -> {
@@ -184,60 +193,88 @@ final class TotalWatch {
                 nanos, LEAST_REST_NANOS * Math.max(1, layout.partitions() / PARTITIONS_FOR_A_REST));
   }
 
-  private void take(OwnTotal.Answer answer, String tokensBefore) {
-    Bank bank = keeper.judge().setting().bank();
-    String copy = total.copy();
-    Heartbeat shown = heartbeatOf(answer);
-    boolean numbered =
-        layout.promisesPositions(Objects.requireNonNullElse(copy, layout.members().get(0)))
-            && (copy == null || !layout.kind(copy).downstream());
-    boolean placed = numbered && answer.version() > 0;
-    Exhibit.Sum sum =
-        new Exhibit.Sum(
-            copy,
-            answer.query(),
-            answer.version(),
-            answer.accounts(),
-            answer.sum().stripTrailingZeros().toPlainString(),
-            Math.min(
-                shown.floor(), keeper.facts().part(OwnSums.NONE).through().getOrDefault(name, 0L)),
-            placed ? answer.version() : Finding.UNBOUNDED);
-    // A member that replays its log from the start says so by its version, or else by its tokens.
-    OwnSums.Right last = keeper.facts().part(OwnSums.NONE).right().get(name);
-    boolean replays =
-        placed
-            ? answer.version() < keeper.facts().heartbeat().floor()
-            : (last != null && answer.version() < last.version())
-                || (numbered && mayHaveGoneBack(tokensBefore, last));
-    if (shown.floor() == 0 && (replays || sum.isOf(bank))) {
+  private void take(OwnTotal.Answer answer, Look before) {
+    OwnSums sums = keeper.facts().part(OwnSums.NONE);
+    Heartbeat shown = Heartbeat.parse(Objects.requireNonNullElse(answer.marker(), ""));
+    Exhibit.Sum sum = exhibit(answer, shown);
+    boolean right = sum.isOf(keeper.judge().setting().bank());
+    OwnSums.Wrong earlier = sums.open(name).orElse(null);
+    if (!isOfTheOpenBank(shown) && (right || isBackBeforeIt(answer, before))) {
       gaveNone("its snapshot is from before the load");
-      return;
+      // It may have gone back between the look and an earlier total of that kind.
+      if (earlier != null && !right && mayBeAReload(earlier) && earlier.sum().after() == 0) {
+        excuse(earlier);
+      }
+    } else if (earlier == null) {
+      keeper.learn(OwnSums.judged(name, isOfTheOpenBank(shown) ? shown.floor() : 0));
+      if (right) {
+        takeRight(answer, before);
+      } else {
+        takeWrong(sum, shown, whenWhole(before.tokens));
+      }
+    } else if (!right && !lacksAccounts(sum)) {
+      // No reload excuses this one.
+      takeWrong(sum, shown, before.tokens);
+    } else if (before.heartbeat.ordinal() >= earlier.window() && showsReloads()) {
+      // A copy may be emptied before its tokens show the reload, but it then takes no more commits.
+      if (before.tokens.equals(earlier.tokens())) {
+        keeper.learn(OwnSums.of(name, earlier.confirm()));
+      } else if (!right) {
+        excused = true;
+        takeWrong(sum, shown, before.tokens);
+      }
     }
-    keeper.learn(OwnSums.judged(name, shown.floor()));
+  }
+
+  private Exhibit.Sum exhibit(OwnTotal.Answer answer, Heartbeat shown) {
+    String copy = total.copy();
+    boolean placed =
+        answer.version() > 0
+            && layout.promisesPositions(copies().get(0))
+            && (copy == null || !layout.kind(copy).downstream());
+    long judged = keeper.facts().part(OwnSums.NONE).through().getOrDefault(name, 0L);
+    return new Exhibit.Sum(
+        copy,
+        answer.query(),
+        answer.version(),
+        answer.accounts(),
+        answer.sum().stripTrailingZeros().toPlainString(),
+        isOfTheOpenBank(shown) ? Math.min(shown.floor(), judged) : 0,
+        placed ? answer.version() : Finding.UNBOUNDED);
+  }
+
+  private boolean isOfTheOpenBank(Heartbeat shown) {
+    return shown.floor() > 0 && !shown.isOfAnotherRunThan(keeper.facts().heartbeat());
+  }
+
+  /** Whether the copy may be back before the open bank, by its total's version or by its rows. */
+  private boolean isBackBeforeIt(OwnTotal.Answer answer, Look before) {
+    return answer.version() < lastVersion() || (needsALook() && !isOfTheOpenBank(before.heartbeat));
+  }
+
+  private void takeRight(OwnTotal.Answer answer, Look before) {
+    shortInARow = 0;
+    excused = false;
     long latest = keeper.facts().heartbeat().ordinal();
-    if (sum.isOf(bank)) {
-      shortInARow = 0;
-      excused = false;
-      keeper.learn(
-          OwnSums.of(
-              name, new OwnSums.Right(askedAfterLoad, latest, tokensBefore, answer.version())));
-      return;
-    }
-    // The opening has seen the whole bank on every copy, so even an empty answer is a wrong one.
-    // The next heartbeat may be on its way already.
-    long window = Math.max(shown.ordinal(), latest) + 2;
     keeper.learn(
-        OwnSums.of(name, new OwnSums.Wrong(sum, window, whenWhole(tokensBefore), false, false)));
+        OwnSums.of(
+            name, new OwnSums.Right(askedAfterLoad, latest, before.tokens, answer.version())));
+  }
+
+  private void takeWrong(Exhibit.Sum sum, Heartbeat shown, String tokens) {
+    long latest = keeper.facts().heartbeat().ordinal();
+    // The next heartbeat may be on its way already.
+    long window = Math.max(isOfTheOpenBank(shown) ? shown.ordinal() : 0, latest) + 2;
+    // Of two wrong sums, the facts keep the one with the later window.
+    OwnSums.Wrong last = keeper.facts().part(OwnSums.NONE).wrong().get(name);
+    window = last == null ? window : Math.max(window, last.window() + 1);
+    keeper.learn(OwnSums.of(name, new OwnSums.Wrong(sum, window, tokens, false, false)));
     rest(0);
   }
 
-  /**
-   * With no token of its life, nothing says that it has not. Where the store chooses the member, a
-   * right sum may have come from another one.
-   */
-  private boolean mayHaveGoneBack(String tokens, OwnSums.@Nullable Right last) {
-    String whole = last == null || total.copy() == null ? openingTokens : last.tokens();
-    return tokens.startsWith(NO_TOKENS) || !tokens.equals(whole);
+  private void excuse(OwnSums.Wrong wrong) {
+    excused = true;
+    keeper.learn(OwnSums.of(name, wrong.excuse()));
   }
 
   /**
@@ -253,55 +290,15 @@ final class TotalWatch {
   }
 
   private boolean mayBeAReload(OwnSums.Wrong wrong) {
-    return !wrong.wentOn() && wrong.sum().accounts() < keeper.judge().setting().bank().accounts();
+    return !wrong.wentOn() && lacksAccounts(wrong.sum());
   }
 
-  /** A follower with no history can be emptied and filled under the same tokens. */
+  private boolean lacksAccounts(Exhibit.Sum sum) {
+    return sum.accounts() < keeper.judge().setting().bank().accounts();
+  }
+
   private boolean showsReloads() {
-    String copy = total.copy();
-    return copy != null
-        && (layout.kind(copy).history() == CopyKind.History.OWN || !layout.kind(copy).downstream());
-  }
-
-  /**
-   * A copy may be emptied before its tokens show the reload, but it then takes no further commits.
-   * The audit may come long after that, so it is not waited for.
-   */
-  private void seeWhetherItGoesOn(OwnSums.Wrong wrong) {
-    CompletableFuture<Void> mine = new CompletableFuture<>();
-    unwanted = mine;
-    askedAt = loop.nanoTime();
-    CompletableFuture<String> before = tokens();
-    CompletableFuture<OwnTotal.Answer> later = before.thenCompose(known -> total.query().ask(mine));
-    loop.when(
-        later.thenCompose(answer -> tokens()),
-        (tokens, failure) -> {
-          rest(restNanos(lastNanos, keeper.judge().setting().bank().accounts()));
-          if (failure == null && before.join().equals(tokens) && keeper.facts().ending() == null) {
-            takeLater(wrong, later.join(), tokens);
-          }
-        });
-  }
-
-  /**
-   * A reload that has shown excuses the earlier sum, but none that the copy gives as it goes on.
-   */
-  private void takeLater(OwnSums.Wrong earlier, OwnTotal.Answer answer, String tokens) {
-    if (heartbeatOf(answer).ordinal() < earlier.window()) {
-      return;
-    }
-    Bank bank = keeper.judge().setting().bank();
-    if (earlier.tokens().equals(tokens)) {
-      keeper.learn(OwnSums.of(name, earlier.confirm()));
-    } else if (answer.accounts() != bank.accounts()
-        || answer.sum().compareTo(BigDecimal.valueOf(bank.total())) != 0) {
-      excused = true;
-      take(answer, tokens);
-    }
-  }
-
-  private static Heartbeat heartbeatOf(OwnTotal.Answer answer) {
-    return Heartbeat.parse(Objects.requireNonNullElse(answer.marker(), ""));
+    return Refills.areShownBy(layout.kind(copies().get(0)));
   }
 
   private void settle(OwnSums.Wrong wrong) {
@@ -340,8 +337,7 @@ final class TotalWatch {
               "A total that %s gave lacked some accounts. That copy restarted, but nothing shows that it was loaded anew."
                   .formatted(name)));
     } else {
-      excused = true;
-      keeper.learn(OwnSums.of(name, wrong.excuse()));
+      excuse(wrong);
     }
   }
 
@@ -354,9 +350,7 @@ final class TotalWatch {
    * A position after a sum, once the rows that it added up have passed. No other copy is awaited.
    */
   private Optional<Long> verifiedBeyond(OwnSums.Wrong wrong) {
-    String copy = total.copy();
-    List<String> copies = copy == null ? layout.members() : List.of(copy);
-    return audit.get().flatMap(status -> status.passedBeyond(wrong.window(), copies));
+    return audit.get().flatMap(status -> status.passedBeyond(wrong.window(), copies()));
   }
 
   private void file(OwnSums.Wrong wrong) {
@@ -372,21 +366,46 @@ final class TotalWatch {
             "Waited until every other check had passed beyond that snapshot."));
   }
 
-  private CompletableFuture<String> tokens() {
+  /** Those that can give this total. */
+  private List<String> copies() {
     String copy = total.copy();
-    if (copy != null) {
-      return tokens(copy);
-    }
-    // A sum that has a position needs none, and should not wait for a member that is away.
-    OwnSums.Right last = keeper.facts().part(OwnSums.NONE).right().get(name);
-    return last != null && last.version() > 0
-        ? CompletableFuture.completedFuture(NO_TOKENS)
-        : Futures.all(layout.members().stream().map(this::tokens).toList())
-            .handle((all, failure) -> failure == null ? String.join(",", all) : NO_TOKENS);
+    return copy == null ? layout.members() : List.of(copy);
   }
 
-  private CompletableFuture<String> tokens(String copy) {
-    return layout.store().state(copy).thenApply(TotalWatch::text);
+  /** That of the last right total; 0 if it had none. */
+  private long lastVersion() {
+    OwnSums.Right last = keeper.facts().part(OwnSums.NONE).right().get(name);
+    return last == null ? 0 : last.version();
+  }
+
+  /** A router's total that has a version should not wait for a member that is away. */
+  private boolean needsALook() {
+    return total.copy() != null || lastVersion() == 0;
+  }
+
+  private CompletableFuture<Look> look() {
+    Look none = new Look(Heartbeat.NONE, text(CopyState.UNKNOWN));
+    if (!needsALook()) {
+      return CompletableFuture.completedFuture(none);
+    }
+    CompletableFuture<Look> all =
+        Futures.all(copies().stream().map(this::look).toList())
+            .thenApplyAsync(each -> each.stream().reduce(this::both).orElseThrow(), loop);
+    return total.copy() == null ? all.exceptionally(away -> none) : all;
+  }
+
+  private CompletableFuture<Look> look(String copy) {
+    return Present.row(store, copy, Heartbeat.KEY)
+        .handle((row, failure) -> failure == null ? Heartbeat.read(row, 0) : Heartbeat.NONE)
+        .thenCompose(shown -> store.state(copy).thenApply(now -> new Look(shown, text(now))));
+  }
+
+  private Look both(Look one, Look other) {
+    boolean first =
+        !isOfTheOpenBank(one.heartbeat)
+            || (isOfTheOpenBank(other.heartbeat)
+                && one.heartbeat.ordinal() < other.heartbeat.ordinal());
+    return new Look((first ? one : other).heartbeat, one.tokens + "," + other.tokens);
   }
 
   private static String text(CopyState state) {

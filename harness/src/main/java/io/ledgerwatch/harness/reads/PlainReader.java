@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -52,19 +53,27 @@ final class PlainReader implements Reader {
 
   private final long[] hot;
   private final Lives<Read> lives;
+  private final Refills refills;
   private boolean pairing;
+
+  /** Whether the last read failed or lacked an account, as it does around a restart. */
+  private boolean unsure;
 
   /** One bit for each recent pair of reads, set if they differed. */
   private int differed;
 
-  /** Whether the copy has shown every account, and has lived on since. */
+  /** Whether the copy has shown every account, or had to, and has lived on since. */
   private boolean opened;
 
   /** The latest heartbeat that the copy has shown in this life. */
   private Heartbeat newest = Heartbeat.NONE;
 
-  /** {@code held} clear what was saved of it until the copy's life was known. */
-  private record Read(Rows rows, long at, List<BalanceChange> changes, List<Runnable> held) {}
+  /**
+   * @param filled whether the copy had said beforehand that it is not being filled again
+   * @param held clear what was saved of it until the copy's life was known
+   */
+  private record Read(
+      Rows rows, long at, boolean filled, List<BalanceChange> changes, List<Runnable> held) {}
 
   PlainReader(
       Bank bank,
@@ -83,6 +92,7 @@ final class PlainReader implements Reader {
     this.suspects = suspects;
     this.sweeps = sweeps;
     lives = new Lives<>(copy, loop, this::judge);
+    refills = new Refills(copy.store(), area.copy());
     LongPredicate inArea = key -> area.partitions().stream().anyMatch(range -> range.contains(key));
     LongStream accounts = Watched.of(bank, copy.store().partitions()).keys().filter(inArea);
     few = LongStream.concat(accounts, LongStream.of(Heartbeat.KEY)).toArray();
@@ -100,7 +110,7 @@ final class PlainReader implements Reader {
 
   @Override
   public void tick() {
-    lives.read(() -> copy.readNow(few).thenApplyAsync(this::count, loop));
+    lives.read(this::read);
     if (!pairing && opened && copy.readsThePast()) {
       pairing = true;
       CopyState before = lives.state();
@@ -115,7 +125,21 @@ final class PlainReader implements Reader {
     }
   }
 
-  private Read count(Rows rows) {
+  private CompletableFuture<Read> read() {
+    CompletableFuture<Optional<CopyState>> filledIn =
+        unsure ? refills.ruledOut() : CompletableFuture.completedFuture(Optional.empty());
+    unsure = true;
+    return filledIn.thenCompose(
+        state -> copy.readNow(few).thenApplyAsync(rows -> count(rows, state), loop));
+  }
+
+  private Read count(Rows rows, Optional<CopyState> filledIn) {
+    Optional<Question> missing = missing(rows);
+    unsure = missing.isPresent();
+    filledIn
+        .filter(Lives::goesForward)
+        .flatMap(state -> missing.map(question -> new Question.UnlessRestarted(state, question)))
+        .ifPresent(suspects::suspect);
     for (int i = 0; i < area.partitions().size(); i++) {
       KeyRange partition = area.partitions().get(i);
       sweeps.read(i, (int) Arrays.stream(few).filter(partition::contains).count());
@@ -125,15 +149,16 @@ final class PlainReader implements Reader {
     return new Read(
         rows,
         now,
+        filledIn.isPresent(),
         audited ? changes.read(rows, TimeUnit.NANOSECONDS.toMillis(now), before) : List.of(),
-        Stream.concat(goneBack(rows).stream(), missing(rows).stream())
+        Stream.concat(goneBack(rows).stream(), missing.stream())
             .map(question -> suspects.hold(before, question))
             .toList());
   }
 
   private void judge(Read read, Lives.Since since) {
     Rows rows = read.rows;
-    opened &= since != Lives.Since.BREAK;
+    opened = (opened || read.filled) && since != Lives.Since.BREAK;
     Heartbeat shown = Heartbeat.read(rows.values(), few.length - 1);
     if (opened && since.keepsCommits()) {
       changes.unbroken(read.changes, shown);
@@ -146,6 +171,9 @@ final class PlainReader implements Reader {
     Optional<Question> missing = missing(rows);
     if (missing.isEmpty()) {
       opened = true;
+      if (since != Lives.Since.BREAK && shown.floor() > 0) {
+        refills.hadTheBank(lives.state());
+      }
     } else if (opened) {
       suspects.suspect(missing.get(), read.at);
     } else {

@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.reads;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Part;
 import java.nio.file.Path;
@@ -53,6 +54,17 @@ public record Suspicions(Map<String, Long> raised, List<Suspicion> open)
   public Suspicions clearing(Suspicion one) {
     return new Suspicions(
         raised, open.stream().filter(other -> !other.name().equals(one.name())).toList());
+  }
+
+  /** Whether an open one is of a read in which a copy had no row for an account. */
+  public boolean missAnAccountOf(String copy) {
+    return open.stream()
+        .anyMatch(
+            one ->
+                copy.equals(one.copy())
+                    && one.stage() instanceof Suspicion.OfARead stage
+                    && stage.read().got() == null
+                    && Text.isAccount(stage.read().key()));
   }
 
   /** All that is known of some origins. */

@@ -21,6 +21,7 @@ import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.check.Windows;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.harness.reads.Suspicions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,9 @@ final class RemainsExaminer {
   private boolean inDoubt;
   private volatile boolean hadTheVerifiedRows;
 
+  /** Whether readers, who know when a copy is being filled again, miss an account on this one. */
+  private volatile boolean owesAnAccount;
+
   RemainsExaminer(CopySource source, String copy) {
     this.source = source;
     this.keeper = source.keeper();
@@ -89,6 +93,7 @@ final class RemainsExaminer {
     Window verified = windows.verified();
     reading = false;
     hadTheVerifiedRows = false;
+    owesAnAccount = keeper.facts().part(Suspicions.NONE).missAnAccountOf(copy);
     return source
         .mishaps(copy, verified.own(copy))
         .thenApply(
@@ -302,8 +307,7 @@ final class RemainsExaminer {
 
   private CompletableFuture<Optional<RemainsSearch>> search(
       Optional<Present> now, Progress progress, Window verified) {
-    // One that is being filled again, or has gone back, may lack the verified rows.
-    return now.isEmpty() || now.get().heartbeat().lacks(progress.heartbeat())
+    return now.isEmpty() || mayLackTheVerifiedRows(now.get(), progress)
         ? CompletableFuture.completedFuture(Optional.empty())
         : source
             .log(progress)
@@ -316,6 +320,16 @@ final class RemainsExaminer {
                                     .map(then -> one.withKeptBy(now.get(), then.rows()))
                                     .orElse(one))
                         .map(one -> new RemainsSearch(source.bank(), one, now.get())));
+  }
+
+  /**
+   * One that is being filled again or has gone back may. One that has only lost its heartbeat's row
+   * is neither, and its slots show that the answer is not just empty.
+   */
+  private boolean mayLackTheVerifiedRows(Present now, Progress progress) {
+    boolean lostItsMarker =
+        owesAnAccount && now.heartbeat().equals(Heartbeat.NONE) && !now.reached().isEmpty();
+    return now.heartbeat().lacks(progress.heartbeat()) && !lostItsMarker;
   }
 
   private List<Exhibit.Balance> haveRead(List<Exhibit.Balance> wrong) {

@@ -463,6 +463,57 @@ class ReadersTest {
     assertThat(books.values()).flatMap(Suspicions::open).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"SHARED,false,first", "NONE,true,first", "SHARED,false,''"})
+  void butOneThatComesBackAsFarInTheSameHistoryMustHaveEveryAccount(
+      CopyKind.History history, boolean oldReads, String life) {
+    startIdle(new CopyState(life, "", "kept", 0), new CopyKind(history, oldReads, true, false));
+
+    comeBackEmpty(new CopyState(life.isEmpty() ? "" : "second", "", "kept", 0));
+
+    assertThat(longest().rows()).allMatch(row -> row.got() == null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void unlessItsHistoryIsNewOrItIsBackInIt(boolean replaced) {
+    CopyKind kind = new CopyKind(CopyKind.History.SHARED, false, true, false);
+    startIdle(new CopyState("first", "", "kept", 0), kind);
+    if (!replaced) {
+      store.takeBack(1);
+    }
+
+    comeBackEmpty(new CopyState("second", "", replaced ? "new" : "kept", 0));
+
+    assertThat(books.values()).flatMap(Suspicions::open).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "only a reader's memory has the history in which the copy last showed the bank",
+      failsWith = "the empty answers")
+  void soItMustIfItsReadersStartedAgainWithIt() {
+    CopyKind kind = new CopyKind(CopyKind.History.SHARED, false, true, false);
+    startIdle(new CopyState("first", "", "kept", 0), kind);
+    NODES.forEach(node -> world.node(node).kill());
+    NODES.forEach(this::startNode);
+
+    comeBackEmpty(new CopyState("second", "", "kept", 0));
+
+    assertThat(found).as("the empty answers").isNotEmpty();
+  }
+
+  private void comeBackEmpty(CopyState state) {
+    store.collectedBelow = Long.MAX_VALUE;
+    store.state = state;
+    store.misread = (copy, key, asked) -> copy.equals("primary") ? asked : 0;
+    run(500);
+    store.collectedBelow = 0;
+    run(1000);
+    store.misread = MisreadStore.NONE;
+    run(1200);
+  }
+
   @Test
   void aFeedIsReadWhereTheAuditHasItOpenUntilThatNodeDies() {
     sharded = false;

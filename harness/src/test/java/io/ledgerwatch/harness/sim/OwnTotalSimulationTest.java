@@ -5,21 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.OwnTotal;
+import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.sim.store.Mode;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,10 +75,25 @@ class OwnTotalSimulationTest {
   @CsvSource({"true, true", "false, false"})
   void aMemberThatReplaysItsLogPassesThoughItsSumsHaveNoPositions(
       boolean routed, boolean hasTokens) {
+    playARestart(routed, hasTokens, Restart.EMPTY);
+  }
+
+  @Test
+  void soDoesOneThatComesByAnEarlierRunWithAnotherBank() {
+    playARestart(false, true, Restart.AT_AN_EARLIER_RUN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aRestartExcusesNoEmptySumOfACopyWhoseRowsAreThere(boolean routed, boolean hasTokens) {
+    playARestart(routed, hasTokens, Restart.WITH_ITS_ROWS);
+  }
+
+  private static void playARestart(boolean routed, boolean hasTokens, Restart how) {
     assertThat(
             Schedules.requireAllHold(
-                1, Schedules.withNoMode(seed -> new Replaying(seed, routed, hasTokens))))
-        .containsKey("empty sum");
+                1, Schedules.withNoMode(seed -> new Restarting(seed, routed, hasTokens, how))))
+        .containsKey("odd sum");
   }
 
   @Test
@@ -95,6 +113,7 @@ class OwnTotalSimulationTest {
     NO_MARKER_AND_NO_POSITIONS(true),
     SHORT_LONG_BEFORE_A_REPLACEMENT(true),
     CLONE_SHORT_LONG_BEFORE_A_REPLACEMENT(true),
+    SHORT_AT_A_REPLACEMENT_AND_THEN_TORN(true),
     FOLLOWER_ALWAYS_SHORT(true),
     ALWAYS_SHORT_AFTER_A_REPLACEMENT(true),
     MEMBER_REPLAYS_ITS_LOG(false),
@@ -168,6 +187,9 @@ class OwnTotalSimulationTest {
           || strike == Strike.FOLLOWER_RELOADED
           || (strike == Strike.ALWAYS_SHORT_AFTER_A_REPLACEMENT && positions.isEmpty())) {
         cluster.copy(victim).reseed(500 * World.MILLISECOND);
+      } else if (strike == Strike.SHORT_AT_A_REPLACEMENT_AND_THEN_TORN && positions.isEmpty()) {
+        cluster.copy(victim).reseed(100 * World.MILLISECOND);
+        cluster.copy(victim).stall(1500 * World.MILLISECOND);
       } else if (strike == Strike.SHORT_LONG_BEFORE_A_REPLACEMENT) {
         world.after(
             4000 * World.MILLISECOND, () -> cluster.copy(victim).reseed(500 * World.MILLISECOND));
@@ -183,9 +205,16 @@ class OwnTotalSimulationTest {
         world.after(300 * World.MILLISECOND, world.node(leader().orElseThrow())::kill);
       }
 
-      armed = strike.name().contains("ALWAYS_SHORT") || strike.name().startsWith("CLONE");
+      boolean twice = strike == Strike.SHORT_AT_A_REPLACEMENT_AND_THEN_TORN;
+      armed =
+          strike.name().contains("ALWAYS_SHORT")
+              || strike.name().startsWith("CLONE")
+              || (twice && positions.isEmpty());
       positions.add(cluster.copy("primary").positionOf(cluster.copy(victim).version()));
-      boolean torn = strike.name().startsWith("TORN") || strike == Strike.FOLLOWER_NOT_ATOMIC;
+      boolean torn =
+          strike.name().startsWith("TORN")
+              || strike == Strike.FOLLOWER_NOT_ATOMIC
+              || (twice && !armed);
       return new OwnTotal.Answer(
           right.query(),
           right.version(),
@@ -238,13 +267,14 @@ class OwnTotalSimulationTest {
 
     @Override
     Store connect(SimNode node) {
-      OwnTotal.Answer right =
-          new OwnTotal.Answer(
-              "sum",
-              0,
-              spec.bank().accounts(),
-              BigDecimal.valueOf(spec.bank().total() + error),
-              "1 1 1");
+      Supplier<OwnTotal.Answer> sum =
+          () ->
+              new OwnTotal.Answer(
+                  "sum",
+                  0,
+                  spec.bank().accounts(),
+                  BigDecimal.valueOf(spec.bank().total() + error),
+                  cluster.copy("primary").value(Heartbeat.KEY));
       return new ForwardingStore(super.connect(node)) {
         @Override
         public List<OwnTotal> ownTotals() {
@@ -253,7 +283,8 @@ class OwnTotalSimulationTest {
                   "primary",
                   unwanted -> {
                     asked.add(unwanted);
-                    return Futures.after(node, Duration.ofSeconds(70)).thenApply(due -> right);
+                    OwnTotal.Answer answer = sum.get();
+                    return Futures.after(node, Duration.ofSeconds(70)).thenApply(due -> answer);
                   }));
         }
       };
@@ -272,33 +303,60 @@ class OwnTotalSimulationTest {
     }
   }
 
-  /** A replica restarts, and its next sum is of no rows. With {@code routed}, sums name no copy. */
-  private static final class Replaying extends RunSchedule {
+  /** What a replica's reads show for a second after it has restarted. */
+  private enum Restart {
+    EMPTY,
+    AT_AN_EARLIER_RUN,
+    WITH_ITS_ROWS
+  }
+
+  /**
+   * A replica restarts, and its next sums lack the bank. With {@code routed}, they name no copy.
+   */
+  private static final class Restarting extends RunSchedule {
+    private static final String EARLIER_RUN = "7000 500000000000000000 90000";
+
     private final boolean routed;
     private final boolean hasTokens;
+    private final Restart how;
     private boolean restarted;
+    private boolean odd;
 
-    Replaying(long seed, boolean routed, boolean hasTokens) {
+    Restarting(long seed, boolean routed, boolean hasTokens, Restart how) {
       super(seed, false);
       this.routed = routed;
       this.hasTokens = hasTokens;
+      this.how = how;
       troubled = false;
     }
 
     @Override
     void plan() {
-      AtomicBoolean empty = new AtomicBoolean();
-      underLoad(2000, 2100, () -> restarted = true);
-      underLoad(3000, 3100, () -> empty.set(true));
+      underLoad(
+          2000,
+          2100,
+          () -> {
+            restarted = true;
+            odd = true;
+          });
+      underLoad(3000, 3100, () -> odd = false);
       cluster.summing =
           (copy, right) -> {
-            if (empty.getAndSet(false)) {
-              world.mark("empty sum");
-              return new OwnTotal.Answer(right.query(), 0, 0, BigDecimal.ZERO, null);
+            if (odd) {
+              world.mark("odd sum");
+              return new OwnTotal.Answer(right.query(), 0, 0, BigDecimal.ZERO, marker());
             }
             return new OwnTotal.Answer(
                 right.query(), 0, right.accounts(), right.sum(), right.marker());
           };
+    }
+
+    private String marker() {
+      return how == Restart.AT_AN_EARLIER_RUN ? EARLIER_RUN : null;
+    }
+
+    private boolean isBack(String copy) {
+      return odd && how != Restart.WITH_ITS_ROWS && copy.equals("replica-1");
     }
 
     @Override
@@ -310,6 +368,24 @@ class OwnTotalSimulationTest {
               .filter(one -> "replica-1".equals(one.copy()))
               .map(one -> routed ? new OwnTotal(null, one.query()) : one)
               .toList();
+        }
+
+        @Override
+        public CompletableFuture<Long> newest(String copy) {
+          return super.newest(copy).thenApply(newest -> isBack(copy) ? 0 : newest);
+        }
+
+        @Override
+        public CompletableFuture<Rows> read(String copy, long position, long[] keys) {
+          if (position > 0) {
+            return super.read(copy, position, keys);
+          }
+          Rows rows = new Rows(0, keys.length);
+          for (long key : keys) {
+            String value = key == Heartbeat.KEY ? marker() : null;
+            rows.add(key, value == null ? null : value.getBytes(StandardCharsets.US_ASCII));
+          }
+          return CompletableFuture.completedFuture(rows);
         }
 
         @Override
@@ -331,7 +407,11 @@ class OwnTotalSimulationTest {
 
     @Override
     void judge(RunState report) {
-      requirePass(report);
+      if (how == Restart.WITH_ITS_ROWS) {
+        assertThat(report.findings()).extracting(Finding::kind).containsExactly("wrong-read");
+      } else {
+        requirePass(report);
+      }
     }
   }
 }

@@ -11,10 +11,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
@@ -65,6 +67,7 @@ public final class SimCopy {
 
   private final Deque<Due> pending = new ArrayDeque<>();
   private final List<Reseed> reseeds = new ArrayList<>();
+  private final Set<Integer> lostTables = new HashSet<>();
   private long batchNanos;
   private long slip;
   private long collectedBelow;
@@ -125,6 +128,13 @@ public final class SimCopy {
   public void misread(ReadFault fault, long nanos) {
     misreadsAt = fault == ReadFault.NO_ROWS ? -1 : newest();
     misreadsUntil = world.nowNanos() + nanos;
+  }
+
+  /** Loses all rows of some tables, and leaves out every later write to them. */
+  public void loseTables(Integer... tables) {
+    catchUp();
+    lostTables.addAll(List.of(tables));
+    rows.keySet().removeIf(key -> lostTables.contains(Keys.table(key)));
   }
 
   /** Applies nothing for a time. */
@@ -367,8 +377,10 @@ public final class SimCopy {
       List<Cell> cells = history.computeIfAbsent(position, none -> new ArrayList<>());
       for (Commit commit : due.commits) {
         for (Commit.Write write : commit.onCopy.getOrDefault(name, commit.writes)) {
-          cells.add(
-              rows.compute(write.key(), (key, previous) -> new Cell(position, write, previous)));
+          if (!lostTables.contains(Keys.table(write.key()))) {
+            cells.add(
+                rows.compute(write.key(), (key, previous) -> new Cell(position, write, previous)));
+          }
         }
       }
     }
