@@ -173,7 +173,7 @@ record Contents(Set<String> marked, Map<String, String> others, boolean hasNoPro
       return false;
     } catch (SQLException e) {
       int code = e.getErrorCode();
-      if (code == NO_SUCH_ROUTINE || DENIED.contains(code) || database.lacksTable(connection, e)) {
+      if (code == NO_SUCH_ROUTINE || DENIED.contains(code) || Database.namesNoTable(e)) {
         return code == NO_SUCH_ROUTINE;
       }
       throw e;

@@ -254,7 +254,7 @@ final class MariaWriter implements AutoCloseable {
         bounds.rollBack(connection);
         return false;
       }
-      boolean lacksTable = database.lacksTable(connection, e);
+      boolean lacksTable = Database.namesNoTable(e);
       if (isConfined(e)) {
         confined.run();
       } else if (!lacksTable && !REFUSALS.contains(e.getErrorCode())) {

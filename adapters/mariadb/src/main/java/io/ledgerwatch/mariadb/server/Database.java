@@ -8,7 +8,11 @@ import io.ledgerwatch.sql.SqlChecks;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -17,6 +21,8 @@ public record Database(Product product, String name, LedgerNames columns) implem
   private static final int NO_DATABASE = 1049;
   private static final int NO_TABLE = 1146;
   private static final int SNAPSHOT_TRIES = 3;
+  private static final Duration LONGEST_SWAP = Duration.ofSeconds(1);
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
   private static final String SNAPSHOT_NOW =
       "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY";
 
@@ -115,9 +121,43 @@ public record Database(Product product, String name, LedgerNames columns) implem
     return new MariaChecks(this);
   }
 
+  /**
+   * A swap by two renames leaves no table of accounts for a moment, which is an outage and no loss.
+   * So that table alone counts as gone only if it stays away.
+   */
   @Override
-  public boolean lacksTable(Connection connection, SQLException failure) {
+  public boolean lacksTable(Connection connection, SQLException failure) throws SQLException {
+    if (!namesNoTable(failure)) {
+      return false;
+    }
+    long start = System.nanoTime();
+    List<SqlTable> missing = missingTables(connection);
+    while (missing.equals(List.of(SqlTable.ACCOUNT))
+        && System.nanoTime() - start < LONGEST_SWAP.toNanos()) {
+      LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+      missing = missingTables(connection);
+    }
+    return !missing.isEmpty();
+  }
+
+  /** Whether a statement failed for a table that was not there at that moment. */
+  public static boolean namesNoTable(SQLException failure) {
     return failure.getErrorCode() == NO_DATABASE || failure.getErrorCode() == NO_TABLE;
+  }
+
+  private List<SqlTable> missingTables(Connection connection) throws SQLException {
+    List<SqlTable> missing = new ArrayList<>();
+    for (SqlTable table : SqlTable.values()) {
+      try {
+        Sql.execute(connection, "SELECT 1 FROM " + name(table) + " LIMIT 0");
+      } catch (SQLException e) {
+        if (!namesNoTable(e)) {
+          throw e;
+        }
+        missing.add(table);
+      }
+    }
+    return missing;
   }
 
   /** MySQL's CLONE drops every table first, answers meanwhile, and ends with a restart. */

@@ -9,11 +9,15 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The races that these guard against last microseconds, so the server is made up. */
 class DatabaseTest {
@@ -43,6 +47,28 @@ class DatabaseTest {
                 new Database(Product.MARIADB, "bank")
                     .beginSnapshot(server(Stream.generate(() -> "0"))))
         .hasMessageContaining("being replaced");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"account, 1, false", "account, 1000000, true", "receipt, 1, true"})
+  void accountsAreGoneOnlyIfTheirTableStaysAway(String table, int looksAway, boolean gone)
+      throws SQLException {
+    SQLException noTable = new SQLException("no such table", "42S02", 1146);
+    AtomicInteger looks = new AtomicInteger();
+    InvocationHandler statement =
+        (self, method, arguments) -> {
+          if (!method.getName().equals("execute")) {
+            return null;
+          }
+          if (((String) arguments[0]).contains(table) && looks.incrementAndGet() <= looksAway) {
+            throw noTable;
+          }
+          return true;
+        };
+    Connection server =
+        fake(Connection.class, (self, method, arguments) -> fake(Statement.class, statement));
+
+    assertThat(new Database(Product.MARIADB, "bank").lacksTable(server, noTable)).isEqualTo(gone);
   }
 
   /** Answers each query with the next of these: whether the tables are as at the last one. */
