@@ -61,6 +61,13 @@ public record ShardLayout(List<Shard> shards, List<String> config) {
         : Optional.of("a shard was added during the run");
   }
 
+  /** These shards, and after them each of {@code now} that has none of their members. */
+  public ShardLayout withAdded(List<Shard> now) {
+    List<String> known = shards.stream().flatMap(shard -> shard.members.stream()).toList();
+    Stream<Shard> added = now.stream().filter(shard -> Collections.disjoint(shard.members, known));
+    return new ShardLayout(Stream.concat(shards.stream(), added).toList(), config);
+  }
+
   /** A copy is one member of each shard, and every member is in a copy. */
   public int copies() {
     return shards.stream().mapToInt(shard -> shard.audited().size()).max().orElse(0);

@@ -31,6 +31,16 @@ class ShardLayoutTest {
     assertThat(changeTo("a:1 a:2", "b:1", "c:1")).contains("a shard was added during the run");
   }
 
+  @Test
+  void aShardThatIsAddedComesLastAndOneThatIsRemovedStays() {
+    List<ShardLayout.Shard> now =
+        List.of(
+            new ShardLayout.Shard("arctic", List.of("c:1")),
+            new ShardLayout.Shard("east", List.of("a:2", "a:3")));
+
+    assertThat(LAYOUT.withAdded(now).withAdded(now).copy(0)).containsExactly("a:1", "b:1", "c:1");
+  }
+
   private static Optional<String> changeTo(String... shards) {
     return LAYOUT.changeTo(Stream.of(shards).map(members -> List.of(members.split(" "))).toList());
   }

@@ -28,12 +28,14 @@ final class Coverages {
       }
       members.add(member(deployment, server.number(), server.node().name(), server.endpoint()));
     }
-    List<ShardLayout.Shard> shards = store.settings().layout().shards();
-    for (ShardLayout.Shard shard : shards) {
-      for (String hidden : shard.hidden()) {
-        int number = shard.audited().indexOf(hidden) + 1;
-        String name = Servers.shard(shards.indexOf(shard)) + "-" + number;
-        members.add(member(deployment, number, name, hidden));
+    // Hidden members, and those of a shard that was added, are no nodes of the run.
+    int atStart = store.settings().layout().shards().size();
+    List<ShardLayout.Shard> shards = store.withAddedShards().layout().shards();
+    for (int i = 0; i < shards.size(); i++) {
+      List<String> audited = shards.get(i).audited();
+      int nodes = i < atStart ? shards.get(i).members().size() : 0;
+      for (int n = nodes + 1; n <= Math.min(audited.size(), deployment.storeCopies()); n++) {
+        members.add(member(deployment, n, Servers.shard(i) + "-" + n, audited.get(n - 1)));
       }
     }
     if (deployment.copies().subList(0, deployment.storeCopies()).contains(Follower.DEFAULT_NAME)) {

@@ -116,7 +116,7 @@ final class Watch {
     planter = new BugPlanter(plan, deployment.connection().network());
     RunStore store = deployment.store();
     Optional<Lookups> lookups =
-        Optional.of(new Lookups(store.adapter(), store.settings()))
+        Optional.of(new Lookups(store.adapter(), store::withAddedShards))
             .filter(any -> keepStore || !store.settings().owned());
     evidence = new EvidenceWriter(deployment.folder(), plan, reporter, lookups);
     hook =

@@ -57,6 +57,9 @@ public final class ExternalStore implements RunStore, MemberProbe {
 
   private final MemberRecord roster = new MemberRecord();
 
+  /** Every shard that the routers have listed since the start, in the order of their coming. */
+  private volatile ShardLayout seenShards = ShardLayout.NONE;
+
   /** Opened for the first fault whose effect has to be seen. */
   private @Nullable Store watched;
 
@@ -172,13 +175,16 @@ public final class ExternalStore implements RunStore, MemberProbe {
 
   @Override
   public Optional<String> changeOfShards() {
-    if (!settings.layout().sharded()) {
-      return Optional.empty();
-    }
+    return shardsNow()
+        .flatMap(
+            now ->
+                settings.layout().changeTo(now.stream().map(ShardLayout.Shard::members).toList()));
+  }
+
+  /** Empty unless the store is sharded, and its routers answer. */
+  private Optional<List<ShardLayout.Shard>> shardsNow() {
     try {
-      return settings
-          .layout()
-          .changeTo(layout().shards().stream().map(ShardLayout.Shard::members).toList());
+      return settings.layout().sharded() ? Optional.of(layout().shards()) : Optional.empty();
     } catch (UsageException unanswered) {
       LOG.debug("The routers do not list their shards", unanswered);
       return Optional.empty();
@@ -186,9 +192,32 @@ public final class ExternalStore implements RunStore, MemberProbe {
   }
 
   @Override
+  public StoreSettings withAddedShards() {
+    return settings.with(settings.layout().withAdded(seenShards.shards()));
+  }
+
+  @Override
   public Optional<String> identify() {
     roster.hear(askMembers());
+    shardsNow().ifPresent(this::hearAddedShards);
     return Identities.objection(members());
+  }
+
+  /** An added shard may never hold a row of the run, so nothing that it says refuses the run. */
+  private void hearAddedShards(List<ShardLayout.Shard> now) {
+    synchronized (this) {
+      seenShards = seenShards.withAdded(now);
+    }
+    ShardLayout all = withAddedShards().layout();
+    List<ShardLayout.Shard> added =
+        all.shards().subList(settings.layout().shards().size(), all.shards().size());
+    try {
+      if (!added.isEmpty()) {
+        roster.hear(adapter.members(settings.with(new ShardLayout(added, all.config()))));
+      }
+    } catch (IllegalArgumentException | StoreException e) {
+      LOG.debug("The members of an added shard do not say who they are", e);
+    }
   }
 
   @Override

@@ -7,12 +7,22 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.report.Words;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Commands that show a finding's rows with a store's own tools. */
-public record Lookups(StoreAdapter adapter, StoreSettings settings) {
+public record Lookups(StoreAdapter adapter, Supplier<StoreSettings> latest) {
   private static final int MOST = 6;
+
+  public Lookups(StoreAdapter adapter, StoreSettings settings) {
+    this(adapter, () -> settings);
+  }
+
+  /** A shard may have been added since the run began. */
+  public StoreSettings settings() {
+    return latest.get();
+  }
 
   public List<String> of(Finding finding) {
     long version = Objects.requireNonNullElse(finding.firstBadCommit(), finding.badAt());
@@ -28,7 +38,7 @@ public record Lookups(StoreAdapter adapter, StoreSettings settings) {
         .flatMap(
             account ->
                 finding.copies().stream()
-                    .flatMap(copy -> adapter.lookup(settings, copy, version, account).stream()))
+                    .flatMap(copy -> adapter.lookup(settings(), copy, version, account).stream()))
         .distinct()
         .limit(MOST)
         .map(words -> words.stream().map(Words::argument).collect(Collectors.joining(" ")))

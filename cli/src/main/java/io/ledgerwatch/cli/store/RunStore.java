@@ -62,6 +62,11 @@ public interface RunStore extends AutoCloseable {
     return Optional.empty();
   }
 
+  /** The settings, with each shard that {@link #identify} has found added since the start. */
+  default StoreSettings withAddedShards() {
+    return settings();
+  }
+
   /** Those that have said who they are. */
   default List<MemberInfo> members() {
     return List.of();
