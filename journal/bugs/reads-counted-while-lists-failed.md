@@ -10,6 +10,8 @@ A first try went by whole sweeps to tell whether the copy serves reads. But a pa
 
 The load does not wait for the list: less load would not bring it, and one copy would stop the test of all.
 
+With failing lists the tester's case now fails as `wrong-read`. With lists that take 3 s it still passes, after more load and with a line that says so.
+
 **Test.** `ReadersTest`, with lists that fail and lists that hang.
 
 **Cost.** The load is longer by the time without lists.

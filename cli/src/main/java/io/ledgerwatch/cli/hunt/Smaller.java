@@ -141,8 +141,14 @@ final class Smaller {
         .toList();
   }
 
-  /** Each account keeps its opening balance. */
+  /**
+   * Each account keeps its opening balance. A user's check may count on the bank's size, and would
+   * then fail on a sound store.
+   */
   static List<Plan> fewerAccounts(Plan plan) {
+    if (!plan.checks().isEmpty()) {
+      return List.of();
+    }
     Bank bank = plan.bank();
     return LongStream.of(bank.accounts() / 100, bank.accounts() / 10)
         .filter(accounts -> accounts >= Math.max(MIN_ACCOUNTS, bank.terms().feeAccounts()))

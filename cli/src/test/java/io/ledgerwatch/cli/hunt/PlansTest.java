@@ -166,6 +166,16 @@ class PlansTest {
   }
 
   @Test
+  void aPlanWithItsOwnChecksKeepsItsBank() {
+    PlanFile file = PlanFile.quick().set("store.kind=postgresql");
+    assertThat(Smaller.fewerAccounts(file.plan())).isNotEmpty();
+
+    Plan checked = file.set("checks=[{name='total', query='SELECT 1'}]").plan();
+
+    assertThat(Smaller.fewerAccounts(checked)).isEmpty();
+  }
+
+  @Test
   void recurrencesThatCameInPausesBeyondTheDurationMakeAValidPlan() {
     Plan recurring =
         PlanFile.quick()
