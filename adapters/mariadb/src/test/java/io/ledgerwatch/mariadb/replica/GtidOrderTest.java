@@ -1,5 +1,6 @@
 package io.ledgerwatch.mariadb.replica;
 
+import io.ledgerwatch.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,6 +87,22 @@ class GtidOrderTest {
     idle(3);
 
     assertThat(names()).containsExactly("g:11", "g:1000001", "g:1000002", "g:12", "g:13");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a new primary's block that is near the old one's last number looks out of turn",
+      failsWith = "could not find the following elements.*g:1000001")
+  void aNewPrimarysBlockIsReadThoughTheOldOneWasNearlyUsedUp() {
+    open("g:1-999500", ONE_PRIMARY);
+    order.madeBy(1, 0);
+    log("g:", 999_501);
+    order.madeBy(2, 0);
+    log("g:", 1_000_001, 1_000_002);
+    idle(60);
+
+    assertThat(names()).containsExactly("g:999501", "g:1000001", "g:1000002");
+    assertThat(ONE_PRIMARY.settled(GtidSet.parse("g:1-999501:1000001-1000002"))).isEqualTo(999_503);
   }
 
   @Test
