@@ -142,7 +142,11 @@ final class SchemaClaim implements AutoCloseable {
           return true;
         });
     Set<String> held = new TreeSet<>();
-    end((connection, mark) -> held.addAll(schema.drop(connection)));
+    end(
+        (connection, mark) -> {
+          requireOwn(connection);
+          held.addAll(schema.drop(connection));
+        });
     requireNoneHeld(held);
   }
 
@@ -291,6 +295,21 @@ final class SchemaClaim implements AutoCloseable {
               + description()
               + "; choose another store.prefix or, if that run was killed, remove its rows with"
               + " `ledgerwatch clean PLAN`");
+    }
+    requireOwn(connection);
+  }
+
+  /** Only their owner, or the schema's, can do anything with the last run's tables. */
+  private void requireOwn(Connection connection) throws SQLException {
+    String other =
+        "SELECT relowner::regrole::text FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace"
+            + " WHERE nspname = ? AND relname = ?"
+            + " AND NOT pg_has_role(relowner, 'USAGE') AND NOT pg_has_role(nspowner, 'USAGE')";
+    Optional<String> owner = Sql.text(connection, other, layout.schema(), SqlTable.MARKER.label());
+    if (owner.isPresent() && isMarked(connection)) {
+      throw new IllegalArgumentException(
+          "the last run's tables in %s belong to %s; run `ledgerwatch clean PLAN` as that login, or choose another store.prefix"
+              .formatted(description(), owner.get()));
     }
   }
 

@@ -385,6 +385,16 @@ class LedgerRoleTest extends OnASharedServer {
     assertThat(ADAPTER.remains(withNoSetup(PLAIN))).isEmpty();
   }
 
+  @Test
+  void aLoginIsToldWhoseTablesAreInItsWay() throws IOException {
+    StoreSettings first = settings(SUPERUSER, Style.RELATIVE, TABLE);
+    ADAPTER.claim(first, NEEDS);
+    ADAPTER.release(first);
+
+    assertThatThrownBy(() -> ADAPTER.claim(withNoSetup(PLAIN), NEEDS))
+        .hasMessageContaining("belong to admin");
+  }
+
   private static StoreSettings withNoSetup(String login) throws IOException {
     String user = Files.writeString(dir.resolve(login), login).toString();
     return server.settings("run").withOptions(Map.of("user_file", user));
