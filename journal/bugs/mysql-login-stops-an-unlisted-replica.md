@@ -16,9 +16,13 @@ An earlier fix did that on each member, and only if `SHOW REPLICAS` named a stra
 | Log the objects with the administrator as their definer | After a promotion the ledger has all of that login's rights. The server can list the tables that a trigger may write, but not a `SET GLOBAL` or `KILL` in a rare branch. |
 | The same, and swap the definers on each member as it is promoted | Each member that is demoted again keeps the login for good. |
 | Refuse every administrator's setup of that kind | It needs no guess, but refuses the default login on a lone server. |
+| Log `CREATE USER`, and grant outside the binlog, or by writing `mysql.db` | A limited applier may lack those rights too, and a member with `super_read_only` gets no grant. |
+| Ask each replica that `SHOW REPLICAS` names | That would send the plan's password to a host that the plan does not name, and misses one that is away. |
 
 So the definer must be a login that replicas already have, or they must apply a new one. Only the user can give the first: a login with just `GRANT ALL` on the run's database.
 
-**Test.** `LedgersOnServers.noReplicaHasToApplyTheLoginOfASetupOfPlainTables` and `MysqlReplicasTest.noLoginIsSentToAReplicaThatThePlanDoesNotList`. Each class has one more that is expected to fail.
+**Followers.** The refusal also met a replica that was one of the plan's followers, and so could not be listed as a member. The claim is now told of followers of its own kind, and asks each what it asks a member, and for its own replicas. One that cannot be asked is a stranger as before, so nothing new is refused.
+
+**Test.** `MysqlReplicasTest.aFollowerIsAskedWhetherItAppliesLogins`, `LedgersOnServers.noReplicaHasToApplyTheLoginOfASetupOfPlainTables` and `MysqlReplicasTest.noLoginIsSentToAReplicaThatThePlanDoesNotList`. Each class has one more that is expected to fail.
 
 **Cost.** None.

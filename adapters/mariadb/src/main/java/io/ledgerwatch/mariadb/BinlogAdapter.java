@@ -176,7 +176,7 @@ abstract class BinlogAdapter implements StoreAdapter {
     warnings.addAll(refusing(() -> arrangement(settings).check(nodes)));
     first(settings).pooler().ifPresent(pooler -> requireLeadsHere(settings, pooler));
     setup.ifPresent(own -> KeptPassword.requireUnmentioned(own.script()));
-    Optional<SetupLogin> login = setup.flatMap(own -> setupLogin(settings, own));
+    Optional<SetupLogin> login = setup.flatMap(own -> setupLogin(settings, own, needs));
     dropLedger(settings, false);
     Contents contents = contents(settings);
     onSchema(settings, (schema, on) -> schema.claim(on, contents));
@@ -193,7 +193,7 @@ abstract class BinlogAdapter implements StoreAdapter {
   }
 
   /** One is needed if the plan's login may change more than the run's database, on any member. */
-  private Optional<SetupLogin> setupLogin(StoreSettings settings, MariaSetup setup) {
+  private Optional<SetupLogin> setupLogin(StoreSettings settings, MariaSetup setup, Needs needs) {
     Optional<String> beyond =
         MariaServer.all(product, settings).stream()
             .flatMap(
@@ -213,13 +213,13 @@ abstract class BinlogAdapter implements StoreAdapter {
         && onMember(settings, source, new Grants(plain(settings))::maySkipTheBinlog)) {
       return Optional.of(new SetupLogin(plain(settings), List.of(source)));
     }
-    if (hasUnlistedReplica(settings)) {
+    if (hasUnlistedReplica(settings, needs.followers())) {
       throw setup
           .script()
           .refusal(
               withDefiner.map(Script.Command::offset).orElse(0),
               ("this needs a login of its own, which could stop a replica that is not in store.endpoints."
-                      + " List every replica, or use a login whose only right to change anything is GRANT ALL ON %s.*")
+                      + " List every replica, there or as a follower that shows that it applies logins, or use a login whose only right to change anything is GRANT ALL ON %s.*")
                   .formatted(plain(settings).quoted()));
     }
     for (MariaServer server : members) {
@@ -235,12 +235,35 @@ abstract class BinlogAdapter implements StoreAdapter {
   }
 
   /** Only MySQL's count: a replica of MariaDB's may apply anything. */
-  private boolean hasUnlistedReplica(StoreSettings settings) {
-    List<MariaServer> members = product.either(List.of(), MariaServer.all(product, settings));
-    Connections.Work<String> id = on -> Sql.text(on, "SELECT @@server_id").orElseThrow();
-    List<String> ids = members.stream().map(server -> onMember(settings, server, id)).toList();
-    return members.stream()
-        .anyMatch(server -> onMember(settings, server, on -> SetupLogin.hasOtherReplica(on, ids)));
+  private boolean hasUnlistedReplica(StoreSettings settings, List<StoreSettings> followers) {
+    if (product == Product.MARIADB) {
+      return false;
+    }
+    List<String> ids = new ArrayList<>();
+    List<String> replicas = new ArrayList<>();
+    for (MariaServer member : MariaServer.all(product, settings)) {
+      ids.add(onMember(settings, member, SetupLogin::serverId));
+      replicas.addAll(onMember(settings, member, SetupLogin::replicaIds));
+    }
+    for (StoreSettings follower : followers) {
+      for (MariaServer server : MariaServer.all(product, follower)) {
+        try {
+          server.once(
+              TRIAL,
+              on -> {
+                if (replicas.contains(SetupLogin.serverId(on))
+                    && Filters.excludingLogins(on, product).isEmpty()) {
+                  replicas.addAll(SetupLogin.replicaIds(on));
+                  ids.add(SetupLogin.serverId(on));
+                }
+                return true;
+              });
+        } catch (StoreException ignored) {
+          // One that is away, or whose login may not ask, is as any other replica.
+        }
+      }
+    }
+    return !ids.containsAll(replicas);
   }
 
   /** No transaction can undo a setup, so what a faulty one has made is removed. */

@@ -49,13 +49,16 @@ record SetupLogin(Database database, List<MariaServer> unloggedOn) {
     }
   }
 
+  static String serverId(Connection connection) throws SQLException {
+    return Sql.text(connection, "SELECT @@server_id").orElseThrow();
+  }
+
   /**
-   * Whether a MySQL member has a replica besides these servers. Nothing shows that replica's
-   * rights, and it stops for good at a {@code GRANT} that it may not apply.
+   * The server ids of a MySQL server's replicas. It does not know their rights, and each stops for
+   * good at a {@code GRANT} that it may not apply.
    */
-  static boolean hasOtherReplica(Connection connection, List<String> serverIds)
-      throws SQLException {
-    return !serverIds.containsAll(Sql.list(connection, row -> row.getString(1), "SHOW REPLICAS"));
+  static List<String> replicaIds(Connection connection) throws SQLException {
+    return Sql.list(connection, row -> row.getString(1), "SHOW REPLICAS");
   }
 
   /** Refuses if this member would not get it from the binlog. */

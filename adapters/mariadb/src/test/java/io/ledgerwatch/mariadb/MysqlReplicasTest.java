@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -242,6 +243,35 @@ class MysqlReplicasTest extends LedgersOnServers {
     StoreSettings alone = viewOnTheSourceAlone(dir);
 
     assertThat(catchThrowable(() -> adapter.claim(alone, NEEDS))).isNull();
+    adapter.remove(alone);
+  }
+
+  @Test
+  void aFollowerIsAskedWhetherItAppliesLogins(@TempDir Path dir) throws IOException {
+    StoreSettings alone = viewOnTheSourceAlone(dir);
+    List<StoreSettings> followers =
+        settings.endpoints().stream()
+            .skip(1)
+            .map(each -> new StoreSettings(List.of(each), "viewed", false, alone.options()))
+            .toList();
+    String filter =
+        "STOP REPLICA SQL_THREAD; CHANGE REPLICATION FILTER replicate_wild_ignore_table = (%s); START REPLICA SQL_THREAD";
+    sql(2, filter.formatted("'mysql.%'").split(";", -1));
+    try {
+      assertThatThrownBy(() -> adapter.claim(alone, NEEDS.withFollowers(followers)))
+          .hasMessageContaining("List every replica");
+    } finally {
+      sql(2, filter.formatted("").split(";", -1));
+    }
+
+    adapter.claim(alone, NEEDS.withFollowers(followers));
+    newest(2);
+
+    assertThat(
+            cluster
+                .admin(2)
+                .<Optional<String>>once(LIMIT, on -> Sql.text(on, "TABLE viewed.report")))
+        .contains("1");
     adapter.remove(alone);
   }
 
