@@ -5,6 +5,8 @@ public enum Doubt {
   STATEMENT("it is logged as a statement"),
   PARTIAL_ROW("a row's image does not show its id and its value"),
   REPEATED_GTID("its GTID is logged twice"),
+  UNORDERED(
+      "several members of the group write, and their commits have a common order only with group_replication_gtid_assignment_block_size = 1"),
   UNDECODED("one of its events cannot be decoded"),
   UNKNOWN_COLUMNS(
       "a table has been altered since, and without binlog_row_metadata = FULL no column is named"),

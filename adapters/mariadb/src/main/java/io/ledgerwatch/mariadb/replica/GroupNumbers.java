@@ -26,6 +26,19 @@ record GroupNumbers(String origin, boolean hasBlocks) {
   }
 
   /**
+   * Whether the commits of two members have no common order now. A run does not start so, but a
+   * group can be switched to several primaries later. That turns the second setting on first.
+   */
+  static boolean areUnordered(Connection connection) throws SQLException {
+    return Sql.text(
+            connection,
+            "SELECT 1 FROM dual WHERE @@group_replication_gtid_assignment_block_size > 1 AND"
+                + " (NOT @@group_replication_single_primary_mode"
+                + " OR @@group_replication_enforce_update_everywhere_checks)")
+        .isPresent();
+  }
+
+  /**
    * One primary is ahead by at most its open commits. Where all write there are no blocks, and a
    * member is ahead by all that it has yet to apply, which flow control keeps near 25,000.
    */

@@ -287,6 +287,7 @@ public final class GtidLog implements Binlog {
     return new GtidNotes(
         file -> connections.call(on -> beginning(on).startOf(on, file)),
         () -> ServerTokens.loadedAt(connections, database),
+        () -> connections.call(GroupNumbers::areUnordered),
         reigns);
   }
 

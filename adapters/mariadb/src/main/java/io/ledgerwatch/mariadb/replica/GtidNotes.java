@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -15,6 +16,7 @@ final class GtidNotes implements GtidOrder.Notes {
 
   private final Function<String, GtidPlace> heads;
   private final LongSupplier loadedAt;
+  private final BooleanSupplier unordered;
   private final Reigns reigns;
 
   /** By the count before them. */
@@ -25,7 +27,12 @@ final class GtidNotes implements GtidOrder.Notes {
   /** The commits with statements for which no other member has answered yet. */
   private final NavigableMap<Long, Gtid> statements = new TreeMap<>();
 
-  GtidNotes(Function<String, GtidPlace> heads, LongSupplier loadedAt, Reigns reigns) {
+  GtidNotes(
+      Function<String, GtidPlace> heads,
+      LongSupplier loadedAt,
+      BooleanSupplier unordered,
+      Reigns reigns) {
+    this.unordered = unordered;
     this.loadedAt = loadedAt;
     this.heads = heads;
     this.reigns = reigns;
@@ -39,6 +46,11 @@ final class GtidNotes implements GtidOrder.Notes {
   @Override
   public long loadedAt() {
     return loadedAt.getAsLong();
+  }
+
+  @Override
+  public boolean isGroupUnordered() {
+    return unordered.getAsBoolean();
   }
 
   @Override

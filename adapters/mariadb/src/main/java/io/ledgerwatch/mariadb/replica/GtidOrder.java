@@ -35,6 +35,9 @@ final class GtidOrder implements CommitOrder {
 
   private long primary;
 
+  /** Whether two members may have written at once, which leaves no order from there on. */
+  private boolean unordered;
+
   /** The second in which the commit being read was made. */
   private long madeAt;
 
@@ -49,6 +52,9 @@ final class GtidOrder implements CommitOrder {
 
     /** The second in which the member's table of markers was last made, or 0. */
     long loadedAt();
+
+    /** Asks the member what {@link GroupNumbers#areUnordered} tells. */
+    boolean isGroupUnordered();
 
     void place(GtidPlace place);
 
@@ -160,12 +166,15 @@ final class GtidOrder implements CommitOrder {
 
   @Override
   public List<Commit> ends(Gtid gtid, CommitEvents events) {
+    boolean newPrimary = isGroups(gtid) && group.hasBlocks() && maker != primary;
+    unordered = unordered || (newPrimary && primary != 0 && notes.isGroupUnordered());
     Logged commit =
         new Logged(
             gtid,
             events.lacksRows() ? List.of() : events.changes(),
             events
                 .doubt()
+                .or(() -> Optional.of(Doubt.UNORDERED).filter(any -> unordered))
                 .map(why -> new Unread(gtid, why, events.isEditWithoutRows()))
                 .orElse(null),
             events.writesByText());
@@ -173,7 +182,7 @@ final class GtidOrder implements CommitOrder {
       return count(commit);
     }
     List<Commit> ready = new ArrayList<>();
-    if (group.hasBlocks() && maker != primary) {
+    if (newPrimary) {
       // A new primary writes only when it has applied every commit of the old one.
       primary = maker;
       sorter.stopWaiting();

@@ -6,6 +6,7 @@ import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.WriteTargets;
 import io.ledgerwatch.sql.Connections;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -28,6 +29,7 @@ public final class SourceWatch implements WriteTargets {
   private final AtomicBoolean started = new AtomicBoolean();
   private volatile List<Integer> writers = List.of();
   private volatile boolean multiPrimary;
+  private volatile boolean unordered;
   private final AtomicInteger takeovers = new AtomicInteger();
   private List<Integer> lastWriters = List.of();
 
@@ -51,7 +53,7 @@ public final class SourceWatch implements WriteTargets {
       throw StoreException.of(e);
     }
     List<Integer> known = writers;
-    return known.isEmpty() ? choice.writers() : known;
+    return known.isEmpty() ? chosen() : known;
   }
 
   @Override
@@ -70,6 +72,17 @@ public final class SourceWatch implements WriteTargets {
     connections.forEach(Connections::close);
   }
 
+  /** Where two members' commits would have no common order, it keeps to one. */
+  private synchronized List<Integer> chosen() {
+    List<Integer> able = choice.writers();
+    return unordered
+        ? able.stream()
+            .sorted(Comparator.comparing(member -> !lastWriters.contains(member)))
+            .limit(1)
+            .toList()
+        : able;
+  }
+
   private void start(int member) {
     polls.execute(
         () -> {
@@ -83,16 +96,19 @@ public final class SourceWatch implements WriteTargets {
 
   private void poll(int member) {
     try {
-      choice.note(
-          member,
-          connections.get(member).call(on -> MemberRole.of(on, servers.get(member).options())));
+      MemberRole role =
+          connections.get(member).call(on -> MemberRole.of(on, servers.get(member).options()));
+      if (role.inGroup() && role.writable()) {
+        unordered = connections.get(member).call(GroupNumbers::areUnordered);
+      }
+      choice.note(member, role);
     } catch (RuntimeException silent) {
       choice.note(member, null);
     }
     synchronized (this) {
       // The first to answer may be a source that has been replaced.
-      writers = firstAnswers.getCount() > 0 ? List.of() : choice.writers();
-      if (writers.size() > 1) {
+      writers = firstAnswers.getCount() > 0 ? List.of() : chosen();
+      if (writers.size() > 1 || unordered) {
         multiPrimary = true;
       }
       if (!writers.isEmpty()) {

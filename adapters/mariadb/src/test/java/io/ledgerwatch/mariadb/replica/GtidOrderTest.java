@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,8 @@ class GtidOrderTest {
   private final Map<String, GtidPlace> heads = new HashMap<>();
   private final List<Long> positions = new ArrayList<>();
   private final AtomicLong nanos = new AtomicLong();
+  private final AtomicBoolean allWrite = new AtomicBoolean();
+  private final GtidNotes notes = new GtidNotes(heads::get, () -> 0, allWrite::get, reigns);
   private GtidOrder order;
 
   @Test
@@ -106,6 +109,21 @@ class GtidOrderTest {
   }
 
   @Test
+  void blocksAreReadOnlyUpToWhereASecondMemberWritesBesideTheFirst() {
+    open("g:1-10", ONE_PRIMARY);
+    allWrite.set(true);
+    order.madeBy(1, 0);
+    log("g:", 11, 12);
+    order.madeBy(2, 0);
+    log("g:", 1_000_002, 1_000_001);
+    idle(3);
+
+    assertThat(notes.firstWithoutRows(0, Long.MAX_VALUE).map(first -> first.gtid().toString()))
+        .contains("g:1000001");
+    assertThat(notes.firstEditWithoutRows(0)).isEmpty();
+  }
+
+  @Test
   void aCommitThatOneMemberLostBetweenTwoSwitchesIsMissingFromItsHistoryAlone() {
     List<List<String>> histories = new ArrayList<>();
     for (long[] ofTheSecond :
@@ -163,8 +181,7 @@ class GtidOrderTest {
   private void open(String before, GroupNumbers group) {
     GtidPlace start = new GtidPlace("first", 4, GtidSet.parse(before), false, null);
     long after = Reign.end(group.filled(start.before()).size());
-    order =
-        new GtidOrder(start, after, group, new GtidNotes(heads::get, () -> 0, reigns), nanos::get);
+    order = new GtidOrder(start, after, group, notes, nanos::get);
   }
 
   private void rotate(String before, boolean restarted) {
