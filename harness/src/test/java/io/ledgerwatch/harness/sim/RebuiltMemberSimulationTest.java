@@ -2,10 +2,13 @@ package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
 import io.ledgerwatch.harness.sim.store.Plant;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +29,46 @@ class RebuiltMemberSimulationTest {
   void soItIsWhereRepliesHaveNoPositions() {
     Schedules.requireAllHold(
         2, Schedules.withModes(Rebuilt::new, Mode.NO_OLD_READS, Mode.OWN_POSITIONS));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "rows alone are searched for what a member skipped in a gap",
+      failsWith = "the first skipped commit is not named")
+  void soIsTheFirstOfSeveralIfTheMemberGoesOn() {
+    Schedules.requireStillHold(
+        Schedules.where(GoesOn::new, one -> one.modes.equals(Set.of(Mode.NO_OLD_READS))), 1, 2);
+  }
+
+  private static final class GoesOn extends BugSchedule {
+    private final Plant skips = new Plant(Bug.SKIPPED_ENTRY, MEMBER, 12);
+
+    GoesOn(long seed) {
+      super(seed, drawn -> Specs.of(new Bank(seed, 100, 1_000_000, 0, 5), 2, 40, 2, 1, 2));
+      troubled = false;
+      reading = false;
+    }
+
+    @Override
+    void plan() {
+      underLoad(
+          1000,
+          2000,
+          () -> {
+            cluster.copy(MEMBER).reseed(3000 * World.MILLISECOND);
+            arm(skips);
+          });
+    }
+
+    @Override
+    void judge(RunState report) {
+      Long first = skips.struck().get(0).version();
+      require(
+          report.findings().stream().anyMatch(entry -> first.equals(entry.firstBadCommit())),
+          Invariant.RIGHT_FINDING,
+          "the first skipped commit is not named",
+          report);
+    }
   }
 
   private static final class Rebuilt extends BugSchedule {
