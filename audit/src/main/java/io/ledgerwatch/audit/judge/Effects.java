@@ -39,6 +39,7 @@ final class Effects {
                 || ofAHistoryReadInTurns(cause, effect)
                 || ofWrongSlots(setting, cause, effect)
                 || ofDamagedSlots(cause, effect)
+                || ofChangedReceipts(setting, cause, effect)
                 || ofAnAbsentRow(cause, effect)
                 || ofALeftOutWrite(setting, cause, effect)
                 || (reaches(cause, effect) && ofAnUnlistedCopy(setting, cause, effect)));
@@ -177,6 +178,17 @@ final class Effects {
         && !cause.outlastedWrongReads()
         && effect.exhibit() instanceof Exhibit.Reads read
         && ReadRule.isOfASlot(read.reads())
+        && cause.copies().equals(effect.copies());
+  }
+
+  /** With no row history, a copy's commits are worked out from its receipts. */
+  private static boolean ofChangedReceipts(Setting setting, Event cause, Event effect) {
+    return !setting.listsCommits()
+        && cause.is(Kind.DAMAGED_ROW)
+        && cause.exhibit() instanceof Exhibit.Stored row
+        && Text.isSlot(row.key())
+        && (effect.exhibit() instanceof Exhibit.Step
+            || effect.exhibit() instanceof Exhibit.Placement)
         && cause.copies().equals(effect.copies());
   }
 

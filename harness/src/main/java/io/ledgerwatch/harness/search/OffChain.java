@@ -51,6 +51,7 @@ final class OffChain {
   private final Looks lapseLooks;
   private final SurvivorExaminer survivors;
   private final List<VanishedTransfers> followers;
+  private final List<ChangedReceipts> receipts;
 
   /** One copy, and since when its history has been checked through the same window. */
   private final class Watch {
@@ -94,6 +95,12 @@ final class OffChain {
             .filter(copy -> source.store().kind(copy).ordered())
             .map(copy -> new VanishedTransfers(source, copy))
             .toList();
+    receipts =
+        source.auditors().layout().copies().stream()
+            .filter(source.auditors().layout()::hasOwnSlots)
+            .filter(copy -> !keeper.judge().setting().listsCommits())
+            .map(copy -> new ChangedReceipts(source, copy))
+            .toList();
     for (String copy : source.auditors().layout().copies()) {
       (source.auditors().layout().kind(copy).atomic() ? watches : rowByRow)
           .put(copy, new Watch(new RemainsExaminer(source, copy)));
@@ -108,6 +115,7 @@ final class OffChain {
   boolean idle() {
     return hasLookedAtSides()
         && survivors.idle()
+        && receipts.stream().allMatch(ChangedReceipts::idle)
         && followers.stream().allMatch(VanishedTransfers::idle)
         && (!judgesRows()
             || watches.values().stream()
@@ -152,6 +160,7 @@ final class OffChain {
           List.of(known.logClosed() && maySplit(), lapses.accusations()), () -> lapses.look(known));
     }
     survivors.advance();
+    receipts.forEach(ChangedReceipts::advance);
     followers.forEach(follower -> follower.advance(known, judgesRows()));
     rowByRow.forEach(
         (copy, watch) -> {

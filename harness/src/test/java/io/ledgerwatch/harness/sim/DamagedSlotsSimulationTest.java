@@ -6,6 +6,7 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -40,6 +41,25 @@ class DamagedSlotsSimulationTest {
         });
   }
 
+  @Test
+  void withNoRowHistoryADamagedReceiptIsNotBlamedOnACommit() {
+    Schedules.requireAllHold(5, Schedules.withModes(Damage::new, Mode.NO_HISTORY));
+  }
+
+  @Test
+  void norIsOneOfAFollower() {
+    Schedules.requireAllHold(
+        2,
+        Schedules.withModes(
+            seed -> {
+              Damage run = new Damage(5 * seed);
+              run.victim = "follower";
+              return run;
+            },
+            Mode.NO_HISTORY,
+            Mode.DOWNSTREAM));
+  }
+
   private enum Harm {
     AMOUNTS,
     REMOVAL,
@@ -49,9 +69,8 @@ class DamagedSlotsSimulationTest {
   }
 
   static final class Damage extends RunSchedule {
-    private static final String VICTIM = "replica-2";
-
     private final Harm harm;
+    private String victim = "replica-2";
     private boolean anotherIsDown;
     private boolean struck;
     private long damagedAt;
@@ -71,7 +90,7 @@ class DamagedSlotsSimulationTest {
           1000,
           6000,
           () -> {
-            struck = strike(cluster.copy(VICTIM));
+            struck = strike(cluster.copy(victim));
             damagedAt = cluster.copy("primary").newest();
           });
     }
@@ -97,12 +116,18 @@ class DamagedSlotsSimulationTest {
       world.mark(harm.name());
       require(report.ending().verdict() == Verdict.FAIL, Invariant.PASS_EARNED, "no fail", report);
       require(
-          report.findings().stream().allMatch(one -> one.copies().equals(List.of(VICTIM))),
+          report.findings().stream().allMatch(one -> one.copies().equals(List.of(victim))),
           Invariant.NO_FALSE_ALARM,
           "a sound copy is blamed",
           report);
       require(
-          report.verifiedThrough().getOrDefault(VICTIM, 0L) <= damagedAt,
+          report.findings().stream()
+              .allMatch(one -> one.firstBadCommit() == null && one.goodThrough() <= damagedAt),
+          Invariant.RIGHT_FINDING,
+          "a commit is blamed for " + harm + " at " + damagedAt,
+          report);
+      require(
+          report.verifiedThrough().getOrDefault(victim, 0L) <= damagedAt,
           Invariant.RIGHT_FINDING,
           "verified past the damage at " + damagedAt,
           report);
