@@ -87,6 +87,20 @@ public record Anomaly(
     return kind == Kind.DAMAGED_ROW || kind == Kind.UNDONE_COMMIT;
   }
 
+  /**
+   * Where its exhibit showed it. A row may be seen to have gone back long after the commit, and any
+   * fault in between may have given it that value by chance.
+   */
+  long seenAt(Exhibit exhibit) {
+    return kind == Kind.UNDONE_COMMIT && exhibit instanceof Exhibit.Row row
+        ? row.observations().stream()
+            .mapToLong(Exhibit.Observation::position)
+            .filter(at -> at > badAt)
+            .findFirst()
+            .orElse(badAt)
+        : badAt;
+  }
+
   private boolean names(long account) {
     return accounts.stream().anyMatch(one -> one.account() == account);
   }

@@ -41,7 +41,10 @@ final class Lending {
               && !isSkippedByItself(setting, entry, all)
               && ofOthers.stream().noneMatch(other -> areAlike(seen, other))
               && lent.stream()
-                  .anyMatch(one -> seen.badAt() > one.goodThrough() || seen.sharesAnAccount(one))
+                  .anyMatch(
+                      one ->
+                          seen.seenAt(entry.getValue().exhibit()) > one.goodThrough()
+                              || seen.sharesAnAccount(one))
               && !isOfAnotherRow(setting, entry, lent);
         });
   }

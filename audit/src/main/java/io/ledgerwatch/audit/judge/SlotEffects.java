@@ -82,7 +82,7 @@ final class SlotEffects {
         && cause.getKey().kind() == Kind.MISSING_COMMIT
         && cause.getKey().copies().contains(row.copy())
         && !cause.getKey().copies().contains(setting.copies().get(0))
-        && cause.getKey().badAt() <= effect.getKey().badAt();
+        && cause.getKey().badAt() <= effect.getKey().seenAt(row);
   }
 
   /**

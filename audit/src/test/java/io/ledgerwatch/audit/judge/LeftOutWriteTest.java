@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Exhibit.Observation;
 import io.ledgerwatch.audit.judge.Exhibit.Source;
@@ -21,10 +24,10 @@ class LeftOutWriteTest {
           new Setting(
               new Bank(1, 8, 800, 0, 5), List.of("a", "sink"), false, true, List.of("sink")));
 
-  /** The row's listed changes are one at 50, and one that finds it as it was before that. */
   private static Finding firstWithTheNextChangeAt(long position) {
     long slot = Streams.slotKey(Streams.id(0, 0), 0, 8);
-    Exhibit step =
+    return firstBeside(
+        position,
         new Exhibit.Step(
             "sink",
             Exhibit.Grain.POSITION,
@@ -33,7 +36,11 @@ class LeftOutWriteTest {
             List.of(3L, 4L, slot),
             List.of(new Change(60, 4, "100", "95"), new Change(60, slot, null, "0 4 3 5")),
             List.of(new Exhibit.Peer("a", new Change(60, 3, "95", "100"))),
-            List.of());
+            List.of()));
+  }
+
+  /** The row's listed changes are one at 50, and one that finds it as it was before that. */
+  private static Finding firstBeside(long position, Exhibit other) {
     Exhibit row =
         new Exhibit.Row(
             "sink",
@@ -44,7 +51,7 @@ class LeftOutWriteTest {
                 new Observation(Source.BEFORE, "sink", position, true, "100"),
                 new Observation(Source.AFTER, "sink", position, true, "102")));
     List<Filing> filings =
-        Stream.of(step, row)
+        Stream.of(other, row)
             .map(one -> new Filing(one, Check.COMMITS, Instant.EPOCH, Instant.EPOCH, List.of()))
             .toList();
     return Grouping.entries(JUDGE, filings, SearchExtent.NONE).get(0).finding();
@@ -58,6 +65,24 @@ class LeftOutWriteTest {
   @Test
   void aRowThatWentBackEarlierIsTheCause() {
     assertThat(firstWithTheNextChangeAt(55).kind()).isEqualTo("undone-commit");
+  }
+
+  /** A search keeps only the first of many skipped commits, which may be of other accounts. */
+  @Test
+  void itAlsoOnlySeemsUndoneAfterAnySkippedCommit() {
+    Transfer skipped = Court.transfer(Outcome.COMMITTED, 60);
+    Change slot = new Change(60, Court.SLOT, null, skipped.receipt().text());
+    Exhibit placement =
+        new Exhibit.Placement(
+            TransferId.of(skipped),
+            skipped,
+            List.of(
+                new Exhibit.Shown(
+                    "a", true, 80, List.of(new Exhibit.Write(60, 60, slot)), List.of()),
+                new Exhibit.Shown("sink", false, 80, List.of(), List.of())));
+
+    assertThat(firstBeside(70, placement).id()).isEqualTo("missing-commit-60-sink");
+    assertThat(firstBeside(55, placement).id()).isEqualTo("undone-commit-50-sink");
   }
 
   @Test
