@@ -17,7 +17,7 @@ The oracle now goes by what the schedule did: a strike must lie within the bound
 
 425 more were played on the last build, and one failed: after a fork, a borrower got a second entry (`LendingTest`). A schedule takes about two seconds of one core, so all this is far from enough to call the rest sound.
 
-The loss schedules have since become stricter. An exact count needs a commit where replies have positions, a borrower is blamed or listed as not examined, and "proven first" and the lower bound speak of unanswered transfers too. Two of 700 losses then failed. One was [the borrower's second entry](bugs/borrowers-second-entry-after-a-loss.md). The other is open and not traced: the run ends 3 s after a restore, with two copies not examined (`BlameSimulationTest`). On e1ef53ac, 1,100 fresh seeds of losses, bugs, pairs and restored members all held.
+The loss schedules have since become stricter. An exact count needs a commit where replies have positions, a borrower is blamed or listed as not examined, and "proven first" and the lower bound speak of unanswered transfers too. Two of 700 losses then failed. One was [the borrower's second entry](bugs/borrowers-second-entry-after-a-loss.md). The other left [two copies not examined](bugs/earlier-count-kept-copies-out.md). On e1ef53ac, 1,100 fresh seeds of losses, bugs, pairs and restored members all held.
 
 ## What stays
 

@@ -515,7 +515,7 @@ final class LossExaminer {
               found.position(),
               after,
               through,
-              new Finding.Lost(totals.transfers(), totals.amount(), exact),
+              highest(new Finding.Lost(totals.transfers(), totals.amount(), exact), fork),
               seen,
               !found.startKnown(),
               found.unanswered());
@@ -535,6 +535,20 @@ final class LossExaminer {
         looked(then, exact, everyCopy);
       }
     }
+  }
+
+  /**
+   * A lower bound falls as the log drops its oldest records. The earlier one still holds, and must
+   * not keep out the exhibit of a look that has reached more copies.
+   */
+  private Finding.Lost highest(Finding.Lost counted, Exhibit.@Nullable Fork fork) {
+    return keeper
+        .facts()
+        .loss()
+        .map(Exhibit.Loss::lost)
+        .filter(earlier -> fork != null && !counted.exact() && !earlier.exact())
+        .filter(earlier -> earlier.transfers() > counted.transfers())
+        .orElse(counted);
   }
 
   /** What a copy has shown of this transfer stays true when it is out of reach, or behind. */

@@ -1,7 +1,6 @@
 package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
@@ -34,10 +33,12 @@ class BlameSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "the run ends before the loss is counted on every copy",
-      failsWith = "wrong copies; lost 176.*unexamined \\[replica-2, follower]")
-  void aLossAtTheEndOfTheLoadIsCountedOnEveryCopy() {
+  void aBorrowerHasUndoneNoCommitWhereItsLenderLacksTheNext() {
+    Schedules.requireStillHold(BlameSimulationTest::bug, 4000538);
+  }
+
+  @Test
+  void aLossIsOnEveryCopyThoughAnEarlierLookCountedMore() {
     Schedules.requireStillHold(BlameSimulationTest::loss, 3100159);
   }
 
