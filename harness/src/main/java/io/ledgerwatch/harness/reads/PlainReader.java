@@ -183,7 +183,10 @@ final class PlainReader implements Reader {
   }
 
   private Optional<Question> goneBack(Rows rows) {
-    if (Heartbeat.read(rows.values(), few.length - 1).ordinal() >= newest.ordinal()) {
+    Heartbeat shown = Heartbeat.read(rows.values(), few.length - 1);
+    // A store that is restored to an earlier run's heartbeat gets this run's again, with no floor.
+    if (shown.ordinal() >= newest.ordinal()
+        || (shown.isOfAnotherRunThan(newest) && shown.floor() == 0)) {
       return Optional.empty();
     }
     String got = Text.of(rows.values(), few.length - 1);

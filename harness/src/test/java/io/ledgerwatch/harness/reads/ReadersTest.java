@@ -914,6 +914,22 @@ class ReadersTest {
   }
 
   @Test
+  void theRunsHeartbeatOverThatOfARestoredEarlierRunTakesNothingBack() {
+    startIdle(new CopyState("first", "", "", 0));
+    store.commit(Map.of(Heartbeat.KEY, new Heartbeat(sequence + 2, 1L << 50, 1).bytes()));
+    long restored = store.newest();
+    store.misread = (copy, key, asked) -> restored;
+    run(200);
+    store.commit(Map.of(Heartbeat.KEY, new Heartbeat(1, 1, 0).bytes()));
+    long again = store.newest();
+    store.misread = (copy, key, asked) -> again;
+    run(500);
+    store.misread = MisreadStore.NONE;
+    run(2000);
+    assertThat(found).isEmpty();
+  }
+
+  @Test
   void itMayAfterARestartHoweverQuickOrIfItsAdapterSaysSoOrCannotTell() {
     startIdle(new CopyState("first", "", "", 0));
     goBack(() -> store.state = new CopyState("second", "", "", 0));
