@@ -15,7 +15,9 @@
 
 **Rejected.** A field for the run in each receipt: users' own tables and adapters hold that text. To show such a member as empty: readers would still see its accounts come and go.
 
-**Left to chance.** Two runs share their heartbeats' bits once in a million, and a first epoch about once in 20,000, or in 1,400 with a follower. The run still fails then, with too low a count.
+**Left to chance.** Two runs share their heartbeats' bits once in a million, and a first epoch about once in 20,000, or in 1,400 with a follower. The run still fails then, with too low a count. One test in `EarlierRunSimulationTest` shows that, and is expected to fail.
+
+A fix was worked out and not built. A store that is back at nothing cannot hold a verified transfer, so such slots could count as empty, and the count as a lower bound. But a fork does not record whether it met another run's heartbeat or none, so a store that had lost only its markers would be given a loss that it does not have. And if nothing was verified yet, the slots still deceive.
 
 **Tests.** `AfterTheOpeningTest`, `EarlierRunSimulationTest`.
 

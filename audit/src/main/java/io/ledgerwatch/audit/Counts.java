@@ -13,6 +13,12 @@ public record Counts(long committed, long aborted, long unknown, long wereUnknow
     return committed + aborted + unknown;
   }
 
+  /** The log's count may be older than the audit's, or lack what its nodes have lost. */
+  Counts withAtLeast(long verified) {
+    long more = Math.max(0, verified - committed);
+    return new Counts(committed + more, aborted, Math.max(0, unknown - more), wereUnknown);
+  }
+
   public Counts plus(Counts other) {
     return new Counts(
         committed + other.committed,

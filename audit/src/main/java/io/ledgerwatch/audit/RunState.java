@@ -49,17 +49,18 @@ public record RunState(
    * slots, so after a wrong row a claim goes back only to where that was last known to be right.
    */
   public RunState {
+    counts = counts.withAtLeast(verifiedTransfers);
     long verified = verifiedThrough.values().stream().min(Long::compare).orElse(0L);
     verifiedThrough = new LinkedHashMap<>(verifiedThrough);
     for (Finding finding : findings) {
-      boolean convicts = finding.firstBadCommit() != null || finding.lost() != null;
-      if (convicts && verified > finding.goodThrough()) {
-        verifiedTransfers = 0;
-      }
       boolean ofARow =
-          !convicts
+          finding.firstBadCommit() == null
+              && finding.lost() == null
               && Stream.of(Kind.DAMAGED_ROW, Kind.WRONG_READ)
                   .anyMatch(kind -> kind.label().equals(finding.kind()));
+      if (!ofARow && verified > finding.goodThrough()) {
+        verifiedTransfers = 0;
+      }
       long stands = ofARow ? finding.goodThrough() : 0;
       verifiedThrough.replaceAll(
           (copy, version) ->

@@ -12,16 +12,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RunStateTest {
   @ParameterizedTest
   @CsvSource({
-    "MISSING_COMMIT, , 40, 0",
-    "MISSING_COMMIT, , 50, 50",
-    "MISSING_LEG, 41, 40, 0",
-    "WRONG_READ, 41, 40, 0",
-    "WRONG_READ, , 40, 40",
-    "DAMAGED_ROW, , 40, 40",
-    "DAMAGED_ROW, , 55, 50"
+    "MISSING_COMMIT, , 40, 0, 0",
+    "MISSING_COMMIT, , 50, 50, 9",
+    "MISSING_LEG, 41, 40, 0, 0",
+    "WRONG_READ, 41, 40, 0, 0",
+    "WRONG_READ, , 40, 40, 9",
+    "DAMAGED_ROW, , 40, 40, 9",
+    "DAMAGED_ROW, , 55, 50, 9"
   })
   void onlyAWrongRowLeavesAPartOfAClaimThatItReachesInto(
-      Kind kind, Long commit, long goodThrough, long claim) {
+      Kind kind, Long commit, long goodThrough, long claim, long transfers) {
     Finding finding =
         new Finding(
             "id",
@@ -51,7 +51,7 @@ class RunStateTest {
             null,
             0,
             0,
-            Counts.ZERO,
+            new Counts(7, 1, 3, 0),
             0,
             Map.of("a", 50L, "b", 50L),
             Map.of(),
@@ -64,5 +64,7 @@ class RunStateTest {
             null);
 
     assertThat(state.verifiedThrough()).isEqualTo(Map.of("a", claim, "b", 50L));
+    assertThat(state.verifiedTransfers()).isEqualTo(transfers);
+    assertThat(state.counts()).as("the verified have committed").isEqualTo(new Counts(9, 1, 1, 0));
   }
 }

@@ -382,7 +382,26 @@ public final class Reporter {
     List<String> lookups =
         knownLookups.getOrDefault(finding.id() + " " + finding.badAt(), kept.lookups());
     return Violation.of(
-        finding, kept.path(), lookups.stream().map(masking::name).toList(), shownLabel);
+        finding,
+        kept.path(),
+        lookups.stream().map(masking::name).toList(),
+        hasAFollowersNumber(finding) ? Long::toString : shownLabel);
+  }
+
+  /** A commit that no member has is given in its copy's positions, which the store cannot print. */
+  private boolean hasAFollowersNumber(Finding finding) {
+    Long commit = finding.firstBadCommit();
+    List<String> followers =
+        setup
+            .plan()
+            .path("followers")
+            .valueStream()
+            .map(one -> one.path("name").asString(""))
+            .toList();
+    return commit != null
+        && commit != finding.badAt()
+        && !finding.copies().isEmpty()
+        && followers.containsAll(finding.copies());
   }
 
   private static List<Reason> withViolations(List<Reason> reasons, List<Violation> violations) {

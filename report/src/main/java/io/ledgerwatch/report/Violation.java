@@ -168,6 +168,8 @@ public record Violation(
             transfers.stream().map(Transfer::version).filter(Objects::nonNull),
             VERSION.matcher(summary).results().map(MatchResult::group))
         .flatMap(texts -> texts)
+        // A commit that has no label may be in a follower's own positions.
+        .filter(version -> !(version.equals(firstBadCommit) && version.equals(commitLabel)))
         .map(BigInteger::new)
         .filter(number -> number.signum() > 0 && number.bitLength() < Long.SIZE)
         .map(BigInteger::longValue);

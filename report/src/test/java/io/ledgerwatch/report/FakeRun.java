@@ -52,7 +52,8 @@ public final class FakeRun {
         new Reporter(
             new Reporter.Setup(
                 ReportJson.MAPPER.readTree(
-                    "{\"seed\": 1, \"harness\": {\"worker_nodes\": 2}, \"store\": {\"kind\": \"reference\"}}"),
+                    "{\"seed\": 1, \"harness\": {\"worker_nodes\": 2}, \"store\": {\"kind\": \"reference\"},"
+                        + " \"followers\": [{\"name\": \"follower\"}]}"),
                 Duration.ofSeconds(60),
                 23,
                 COPIES,

@@ -3,6 +3,8 @@ package io.ledgerwatch.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.kit.KnownSecrets;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
@@ -15,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReporterTest {
   private static final Reason INTERRUPTED = new Reason(ReasonCode.INTERRUPTED, "Interrupted.");
@@ -171,6 +175,39 @@ class ReporterTest {
 
     assertThat(ReportJson.MAPPER.writeValueAsString(report)).doesNotContain("Tr0ub-4dor");
     assertThat(report.violations().get(0).lookups()).contains("quagga db://me:[hidden]@h/quagga");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"follower, 31, 31", "follower, 500, 0/1f4", "replica-2, 31, 0/1f"})
+  void aFollowersOwnNumberIsNotPrintedAsAPositionOfTheStore(
+      String copy, long commit, String label) {
+    FakeRun fed = new FakeRun();
+    fed.reporter.labels(position -> "0/" + Long.toHexString(position));
+    fed.findings =
+        List.of(
+            new Finding(
+                "one",
+                "stray-write",
+                Check.COMMITS,
+                "At version " + commit + ".",
+                List.of(copy),
+                commit,
+                false,
+                499,
+                500,
+                1,
+                List.of(),
+                List.of(),
+                List.of(),
+                FakeRun.START,
+                FakeRun.START,
+                List.of(),
+                null,
+                null));
+    Report report = fed.second(10).latest;
+
+    assertThat(report.violations().get(0).commitLabel()).isEqualTo(label);
+    assertThat(report.story().labels().getOrDefault("" + commit, "" + commit)).isEqualTo(label);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.SimCopy;
+import io.ledgerwatch.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** The whole store goes back to a backup that has the rows of a longer, earlier run. */
@@ -22,6 +23,21 @@ class EarlierRunSimulationTest {
   void twoRunsStartAtDifferentEpochs() {
     assertThat(EpochRange.ofRun(11).above())
         .isNotCloseTo(EpochRange.ofRun(12).above(), within(100));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a receipt does not say whose run it is, so an earlier run's stand for this one's",
+      failsWith = "lost \\d+ to \\d+ from(?s:.*)transfers=0,")
+  void itsLossIsCountedEvenIfBothRunsDrewTheSameEpoch() {
+    Schedules.requireAllHold(
+        1,
+        Schedules.withNoMode(
+            seed -> {
+              Restore run = new Restore(seed);
+              run.epochs = EpochRange.ALL;
+              return run;
+            }));
   }
 
   private static final class Restore extends LossSchedule {
