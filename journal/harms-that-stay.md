@@ -36,4 +36,6 @@ The second run is now [refused](bugs/path-taken-from-another-container.md). Thes
 
 A process can be stopped between any test and its write to the socket, so only the store can refuse the request. Each transaction would have to read the run's marker, in every adapter and in the remote protocol.
 
+A cheaper fence was weighed for PostgreSQL: the claim puts a random word into the procedure, and each call must give it. But a store that is restored from an earlier run's backup has the old word, and would refuse the live run's writes, which the run would take for an outage. A node would also have to learn the word from the launcher and not from the store, in every adapter.
+
 To end the old run's sessions at the release is not enough, since an adapter that wakes connects again. A timer in the kernel could kill a node that wakes after its lease, but a paused worker must live to hand in its last replies.

@@ -8,7 +8,7 @@
 
 A check that caught the denial, or acted only on rows that the role does not see, then still acted. An earlier guard had refused it by name, so that was a regression. Two things now stand beside the try:
 
-- Code that can catch a denial is tried again with `exit_on_error`, under which the server makes every error `FATAL`, which no handler sees. That takes a second session, since a sound check may catch a failed cast.
+- Code that can catch a denial is tried again with `exit_on_error`, under which the server makes every error `FATAL`, which no handler sees. That takes a second session, since a sound check may catch a failed cast. At first the snapshot was ended as idle if that try took over 20 s.
 - No code that the parse tree leads to may name a function that the login may call and the role may not. The server gives that list, but for the functions on slots and sessions, which have no grants. Comments, text that is not executed and `SECURITY DEFINER` functions are left out, as checks of health often suggest such a command.
 
 **Open.** A call that is built at run time, and is made only for the login or after another caught error. The login's rows can be had only as the login, and no setting takes `REPLICATION` or a superuser's rights from a session. To refuse all dynamic SQL would refuse sound checks.

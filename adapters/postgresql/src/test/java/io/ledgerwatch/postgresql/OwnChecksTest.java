@@ -245,6 +245,16 @@ class OwnChecksTest extends OnASharedServer {
     }
   }
 
+  /** A session that is idle in a transaction is ended after 20 s. */
+  @Test
+  void itsSnapshotOutlastsASlowTryInAnotherSession() throws Exception {
+    function(
+        "slowly",
+        "PERFORM pg_sleep(21) WHERE current_setting('exit_on_error')::bool; EXCEPTION WHEN OTHERS THEN");
+
+    assertThat(rows("primary", "select slowly()").rows()).hasSize(1);
+  }
+
   @Test
   @KnownIssue(
       value = "the login runs a call that no code names and that the role's try did not reach",

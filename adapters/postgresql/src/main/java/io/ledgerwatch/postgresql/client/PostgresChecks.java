@@ -186,6 +186,11 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
     boolean catches = !SqlChecks.firstRows(snapshot, function.call(true), limit).rows().isEmpty();
     Sql.execute(snapshot, "ROLLBACK TO untried");
     if (catches) {
+      // The snapshot is idle meanwhile. This is undone with the check's other settings.
+      Sql.execute(
+          snapshot,
+          "SET LOCAL idle_in_transaction_session_timeout = "
+              + SqlChecks.millis(limit.plus(PostgresServer.SLOW)));
       Connection other = others.take();
       try {
         tryUncaught(other, function, limit);
