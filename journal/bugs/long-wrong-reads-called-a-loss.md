@@ -10,7 +10,7 @@
 
 At first only the lead auditor's memory had those lives, and a store that reports none still got a loss. They are now among the facts, and a member that tells of no restarts is treated as one that had none. Its entry is true either way.
 
-**Open.** If every member gives outdated rows to the end, those whose reads never contradict each other get a `stray-write`. No fix was tried.
+**What no observer could know.** If a member gives outdated rows to the end, and its reads never contradict each other, it gets a `stray-write`. Take a second store, on which that member really stores those rows. With no history, every answer of the two is the same for as long as the run lasts, and a longer wait only moves the end. The entry used to claim that the rows were written, and now says that it may be either. Its test used to ask for a `wrong-read`, which would be false on the second store.
 
 **Test.** `LongEmptyReadsSimulationTest`, `LapseRuleTest`.
 

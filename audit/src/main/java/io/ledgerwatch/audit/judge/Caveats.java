@@ -1,5 +1,6 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
@@ -13,7 +14,8 @@ final class Caveats {
 
   /** Sentences, of which those that do not apply are empty. */
   static Stream<String> of(Group entry) {
-    return Stream.of(wentBackUnread(entry), furtherRows(entry), presumed(entry));
+    return Stream.of(
+        wentBackUnread(entry), readOrStored(entry), furtherRows(entry), presumed(entry));
   }
 
   /** A restore takes a member's history back with its rows, so only an earlier read can show it. */
@@ -26,6 +28,16 @@ final class Caveats {
                 && (!cause.cleared().isEmpty() || cause.exhibit() instanceof Exhibit.Loss);
     return (lacksACommit && !entry.setting.downstream().containsAll(cause.copies()))
         ? "Nothing tells whether what is missing was never applied there, or was lost again before it was read."
+        : "";
+  }
+
+  /** With no history, reads are all that shows what a copy stores. */
+  private static String readOrStored(Group entry) {
+    boolean ofRowsAlone =
+        entry.cause().exhibit() instanceof Exhibit.Remains remains
+            && remains.mishaps().equals(Mishaps.NONE);
+    return ofRowsAlone && !entry.setting.listsCommits()
+        ? "Without row history, nothing tells whether those rows are stored, or every read of them was wrong."
         : "";
   }
 

@@ -1,11 +1,11 @@
 package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -57,10 +57,7 @@ class LongEmptyReadsSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "with no history and no right read, outdated rows are taken for the stored ones",
-      failsWith = "no row was lost.*stray-write-[0-9]+-replica")
-  void orWithOutdatedRows() {
+  void outdatedRowsThatNoReadContradictsAreSaidToBeEither() {
     everyMemberMisreads(SimCopy.ReadFault.OLD_ROWS);
   }
 
@@ -101,10 +98,17 @@ class LongEmptyReadsSimulationTest {
     void judge(RunState report) {
       require(!report.findings().isEmpty(), Broken.Invariant.RIGHT_FINDING, "no entry", report);
       require(
-          report.findings().stream().allMatch(one -> one.kind().equals("wrong-read")),
+          report.findings().stream()
+              .allMatch(one -> one.kind().equals("wrong-read") || mayBeEither(one)),
           Broken.Invariant.RIGHT_FINDING,
           "no row was lost",
           report);
+    }
+
+    /** Every answer is that of a member which stores those rows. */
+    private boolean mayBeEither(Finding found) {
+      return fault == SimCopy.ReadFault.OLD_ROWS
+          && found.summary().contains("or every read of them was wrong");
     }
   }
 }
