@@ -8,4 +8,6 @@ A model that reviewed [an earlier fix](wrong-read-waited-for-tokens.md) found it
 
 **Test.** `ReadAuditTest`; `NoTokensSimulationTest`, of which one seed in twelve failed before.
 
-**Still open.** On starved cores, 2 of 11 runs with two such crashes each were still inconclusive. So were 3 of 60 seeds in which an auditor then stood still for 7 s; one is kept as an expected failure. The cause is not known. A guess is that the log had dropped the fenced transfers as verified before a leader asked for them.
+**A reader that stood still.** 3 of 60 seeds stayed inconclusive if an auditor was then paused for 7 s. By the time it told of its reads, the log had dropped the fenced transfers as verified. On such a store the lead auditor now asks for them each time it has verified more, and keeps them. A balance is held only against those that were still unverified when it was read. 60 of 60 such seeds pass.
+
+**Still open.** They are in the lead auditor's memory alone, so one that takes over meanwhile lacks them. The facts would need a part for them. On starved cores, 2 of 11 real runs with two such crashes each were inconclusive, and that has not been measured since.

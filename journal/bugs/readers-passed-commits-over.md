@@ -22,4 +22,6 @@ A model that reviewed the fix called the tenth and the 5 s a false pass: the har
 
 **Still open.** A fleet's readers of last resort hear of an area only every 3 s, and cannot tell dead readers from a dead copy, so the load does not wait for them. And a list is cut at 262,144 changes or 3 s of load. Going on from the cut was rejected on paper: the store sends the whole rest each time, and the reader is blind to new commits meanwhile.
 
+Two more ways were weighed on paper, and not built. A candidate could be told of an area every 400 ms, or the leader could pause for an area whose eight readers are down. Either needs over a second to notice, so a brief fault is still missed, and the first has a fleet's busiest nodes hear from every area. And the 2 s could be owed whenever some gap is known. That makes up the time, but catches nothing that the gap hid, and a load that is ended early could never pay it.
+
 **Test.** `ReadersTest.aHiddenCommitIsCaughtThough…`, `WorkerLinkTest`, `WorkersTest`.

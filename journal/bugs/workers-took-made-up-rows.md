@@ -16,9 +16,13 @@ A later read would have settled the last one sooner. But replication writes over
 
 **Undone.** An empty answer from a store that may be stale was called wrong if it came again while every copy had the row. That accused a sound store in 135 of 5,000 simulations. With no promise of freshness and no position, the answer may be of a version before the opening, and nobody can tell. It counts as not judged.
 
-**Still open.** A possible balance in a read that may be stale, and has no position, can come from any time since the opening. The audit keeps no such history.
-Other balances in workers' snapshots are not held against history either: each question unpacks several windows, and auditors already do that for the accounts that they watch.
+**Possible balances.**
+
+- Reads that may be stale are sampled like fresh ones. The heartbeat in the same read says how far back to look. But its rows need not be of one snapshot, and the audit has no history back to the opening, so a balance that is not found only bars a pass. The test had asked for a finding, and now asks for `unsettled-read`. A first try looked through all history that is kept, and caught 2 of 8 seeds: the oldest captures were released while it asked. From the verified position it catches 8 of 8.
+- A third balance beside a receipt is followed like a stale leg, in memory. It goes to the audit only if the account then shows what the transfer left, and rests. Asking about each was rejected, as every question unpacks several windows. It catches 7 of 8 seeds.
+
+**Still open.** The eighth has 8 accounts, of which none rests. And a stale read beside a heartbeat from before the audit's history is not judged.
 
 **Test.** `MadeUpReadsSimulationTest`.
 
-**Cost.** On a store with fresh reads and no positions, such as Galera, all workers together make ten small reads more in a second.
+**Cost.** On a store whose reads have no positions, as every SQL store, all workers together make ten small reads more in a second.

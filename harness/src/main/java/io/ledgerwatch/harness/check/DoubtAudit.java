@@ -77,7 +77,7 @@ final class DoubtAudit {
     }
 
     boolean isOfALeg() {
-      return doubt.read().how() == WrongReads.How.RECEIPT;
+      return doubt.receipt() != null;
     }
 
     boolean isOfAFreshBalance() {
@@ -142,6 +142,7 @@ final class DoubtAudit {
     long asking = cases.values().stream().filter(one -> one.state == State.ASKING).count();
     for (Case one : List.copyOf(cases.values())) {
       if (isOnADroppedBranch(one)) {
+        awaitItsGoingBack(one);
         clear(one);
       } else if (one.state == State.NEW
           && asking < MAX_ASKING
@@ -188,6 +189,16 @@ final class DoubtAudit {
   private boolean isOnADroppedBranch(Case one) {
     Window end = kept.get(one.doubt.until().ordinal());
     return !one.isOfASlot() && end != null && !end.heartbeat.equals(one.doubt.until());
+  }
+
+  /** A follower may keep a heartbeat that a failover dropped, until the next one replaces it. */
+  private void awaitItsGoingBack(Case one) {
+    Suspicion old = one.suspicion;
+    one.doubt
+        .ifOffTheChain()
+        .filter(any -> !auditors.layout().kind(one.copy()).downstream())
+        .map(next -> new Suspicion(old.name() + " off the chain", 1, old.copy(), old.after(), next))
+        .ifPresent(next -> keeper.learn(Facts.of(Suspicions.NONE.with(next))));
   }
 
   private void ask(Case one, long checked) {
@@ -318,7 +329,6 @@ final class DoubtAudit {
     int leg =
         IntStream.range(0, history.size())
             .filter(i -> history.versions().get(i) == commit)
-            .filter(i -> Objects.equals(Text.of(history.before(), i), read.got()))
             .filter(i -> Objects.equals(Text.of(history.after(), i), read.right()))
             .findFirst()
             .orElse(-1);

@@ -85,6 +85,8 @@ final class ReadAudit {
     NOT_YET,
     LISTED,
     UNLISTED,
+    /** It is unlisted, and so is the heartbeat beside it. The copy's tokens must show why. */
+    OFF_THE_CHAIN,
     /** The copy has legally dropped or replaced that stretch, or it was old when it was read. */
     NO_HISTORY
   }
@@ -94,7 +96,7 @@ final class ReadAudit {
    *
    * @param provable whether every window is known from which they could have shown a commit
    */
-  private record Alike(String copy, @Nullable CopyState before, boolean provable) {}
+  private record Alike(String copy, @Nullable CopyState before, boolean provable, Match match) {}
 
   private record Life(String copy, String token) {}
 
@@ -122,7 +124,14 @@ final class ReadAudit {
   /** The changes for which that is still to be found out. */
   private final Set<BalanceChange.Serial> forTheLog = new HashSet<>();
 
+  /**
+   * The log forgets fenced transfers once they are verified, and a reader that stood still tells of
+   * its changes later. So each is kept here, with the latest heartbeat when the log last had it.
+   */
+  private final Map<Receipt, Long> fencedEarlier = new HashMap<>();
+
   private final Consumer<Consumer<Collection<Receipt>>> fenced;
+  private boolean lacksTokens;
   private boolean asksTheLog;
   private boolean didAVerifiedOne;
   private long keptStates;
@@ -171,6 +180,8 @@ final class ReadAudit {
       if (change.before() != null && !change.provisional()) {
         shownAlive(change.copy(), change.before())
             .put(change.livedThrough().ordinal(), change.livedThrough());
+      } else {
+        lacksTokens |= change.before() == null;
       }
       if (waiting.size() < MAX_WAITING
           && !done.has(change.serial())
@@ -199,7 +210,7 @@ final class ReadAudit {
   Judged judge(long verified) {
     List<Suspicion> suspicions = hasNews ? judgeWaiting() : List.of();
     hasNews = false;
-    askTheLog();
+    askTheLog(lacksTokens && verified > lastVerified);
     Map<Long, Integer> counted = uncounted.headMap(verified, true);
     int changes = counted.values().stream().mapToInt(Integer::intValue).sum();
     counted.clear();
@@ -217,8 +228,8 @@ final class ReadAudit {
     return new Judged(changes, suspicions, handedOn);
   }
 
-  private void askTheLog() {
-    if (asksTheLog || forTheLog.isEmpty()) {
+  private void askTheLog(boolean beforeItForgets) {
+    if (asksTheLog || (forTheLog.isEmpty() && !beforeItForgets)) {
       return;
     }
     asksTheLog = true;
@@ -228,6 +239,8 @@ final class ReadAudit {
           asksTheLog = false;
           forTheLog.removeAll(asked);
           asked.forEach(serial -> undone.put(serial, transfers));
+          long now = verifiedAt.isEmpty() ? start : verifiedAt.lastKey();
+          transfers.forEach(one -> fencedEarlier.put(one, now));
           hasNews = true;
         });
   }
@@ -250,6 +263,7 @@ final class ReadAudit {
       }
     }
     verifiedAt.headMap(knownAfter, true).clear();
+    fencedEarlier.values().removeIf(ordinal -> ordinal <= knownAfter);
     shownAlive.values().forEach(shown -> shown.headMap(knownAfter, true).clear());
   }
 
@@ -267,12 +281,13 @@ final class ReadAudit {
       if (match == Match.LISTED || match == Match.UNLISTED) {
         uncounted.merge(change.through(), 1, Integer::sum);
       }
-      if (match == Match.UNLISTED) {
+      if (match == Match.UNLISTED || match == Match.OFF_THE_CHAIN) {
         Alike alike =
             new Alike(
                 change.copy(),
                 change.before(),
-                !change.provisional() && earliestUnseen(change) >= knownAfter);
+                !change.provisional() && earliestUnseen(change) >= knownAfter,
+                match);
         unlisted.computeIfAbsent(alike, first -> new ArrayList<>()).add(change);
       }
     }
@@ -315,10 +330,13 @@ final class ReadAudit {
         shown == null
             ? change.before() == null && change.until().ordinal() > knownAfter
             : !shown.end().equals(change.until());
-    if (dropped
+    if ((dropped && (change.before() == null || change.provisional()))
         || (change.old() && earliestUnseen(change) < knownAfter)
         || windows.stream().anyMatch(window -> window.states() == null)) {
       return Match.NO_HISTORY;
+    }
+    if (dropped) {
+      return Match.OFF_THE_CHAIN;
     }
     return change.provisional() ? unlessUndone(change, isListed) : Match.UNLISTED;
   }
@@ -329,8 +347,17 @@ final class ReadAudit {
       forTheLog.add(change.serial());
       return Match.NOT_YET;
     }
+    List<Receipt> all = new ArrayList<>(transfers);
+    fencedEarlier.forEach(
+        (transfer, listedAt) -> {
+          if (listedAt >= change.since().ordinal()
+              && transfer.move(change.account()) != 0
+              && !transfers.contains(transfer)) {
+            all.add(transfer);
+          }
+        });
     Set<Long> sums = new HashSet<>(Set.of(0L));
-    for (Receipt transfer : transfers) {
+    for (Receipt transfer : all) {
       long move = transfer.move(change.account());
       sums.addAll(move == 0 ? List.of() : sums.stream().map(sum -> sum + move).toList());
       if (sums.size() > MAX_SUMS) {
@@ -394,9 +421,12 @@ final class ReadAudit {
     if (alike.before == null) {
       return alike.provable ? doubt : question;
     }
+    if (alike.match == Match.OFF_THE_CHAIN) {
+      return doubt.in(alike.before).ifOffTheChain().orElseThrow();
+    }
     Map.Entry<Long, Heartbeat> later = shownAlive(alike.copy, alike.before).ceilingEntry(through);
     return alike.provable && later != null
-        ? doubt.endingAt(later.getValue())
+        ? doubt.endingAt(later.getValue()).in(alike.before)
         : new Question.UnlessCrashed(alike.before, question);
   }
 }

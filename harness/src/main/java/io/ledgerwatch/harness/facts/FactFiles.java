@@ -55,6 +55,7 @@ public final class FactFiles implements FactKeeper.Shelf {
           .add(OwnSums.class, "troubles", Map.of())
           .add(SnapshotOnly.class, "followers", List.of())
           .add(Progress.class, "slots", SlotTotals.UNKNOWN)
+          .add(ReadDoubt.class, "shownIn", null)
           .add(ReadDoubt.class, "unprovable", false)
           .add(Reading.class, "owedMillis", 0L)
           .add(RunClock.class, "deadMillis", 0L)

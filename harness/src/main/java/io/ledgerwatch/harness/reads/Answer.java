@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.reads;
 
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.judge.Text;
@@ -28,6 +29,11 @@ sealed interface Answer {
     EXCUSED,
     /** The question must be asked again. */
     NONE_YET;
+  }
+
+  /** The same, where the copy has been in this state all along. */
+  default Answer in(CopyState state) {
+    return this instanceof ForTheAudit passed ? new ForTheAudit(passed.doubt().in(state)) : this;
   }
 
   default boolean clears() {

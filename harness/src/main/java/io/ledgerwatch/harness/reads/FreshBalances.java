@@ -25,10 +25,14 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Samples the balances of a store that promises fresh reads, and cannot repeat one at its position.
- * A wrong one leaves no trace, as the transfer that builds on it is refused. So some accounts are
+ * Samples the balances that a store gives workers, if it cannot repeat a read at its position. A
+ * wrong one leaves no trace, as the transfer that builds on it is refused. So some accounts are
  * read in the same way between two reads of the first member. If those two agree on another
  * balance, only a transfer and its reverse explain it, and the audit looks for them.
+ *
+ * <p>A store that promises no fresh reads may give any old balance. The heartbeat in the same read
+ * tells about how old, but the rows need not be of one snapshot. So a balance that history lacks
+ * only bars a pass.
  */
 final class FreshBalances {
   /** All worker nodes together take a sample this often. */
@@ -46,6 +50,7 @@ final class FreshBalances {
   private final SuspicionBook book;
   private final Intents intents;
   private final long ownGapNanos;
+  private final boolean promised;
   private long dueAt;
   private String lastRaised = "";
 
@@ -56,6 +61,7 @@ final class FreshBalances {
     members = store.copies().stream().filter(copy -> !store.kind(copy).downstream()).toList();
     intents = new Intents(spec.bank());
     ownGapNanos = GAP_NANOS * spec.workerNodes().size();
+    promised = store.promises().contains(Promise.FRESH_READS);
     dueAt = loop.nanoTime();
   }
 
@@ -98,8 +104,7 @@ final class FreshBalances {
   private boolean canJudge(SuspicionBook.Moment before) {
     Store store = member.store();
     return members.stream().noneMatch(one -> before.tails().getOrDefault(one, "").isEmpty())
-        && store.history().isPresent()
-        && store.promises().contains(Promise.FRESH_READS);
+        && store.history().isPresent();
   }
 
   private long[] heartbeatAndColdest(long[] keys) {
@@ -118,6 +123,9 @@ final class FreshBalances {
     if (Heartbeat.read(held.values(), 0).floor() < before.verified()) {
       return; // The member may be being filled again.
     }
+    long age = promised ? before.verified() : Heartbeat.read(fresh, 0).floor();
+    SuspicionBook.Moment from =
+        new SuspicionBook.Moment(Math.min(age, before.verified()), before.tails());
     IntStream.range(1, held.size())
         .filter(row -> !fresh.same(row, held.values(), row))
         .mapToObj(
@@ -129,7 +137,7 @@ final class FreshBalances {
                     Text.of(fresh, row),
                     Text.of(held.values(), row)))
         .findFirst()
-        .ifPresent(read -> loop.schedule(CATCHING_UP, () -> readAgain(before, read, null)));
+        .ifPresent(read -> loop.schedule(CATCHING_UP, () -> readAgain(from, read, null)));
   }
 
   private void readAgain(SuspicionBook.Moment before, Row read, ReadDoubt.@Nullable Slot receipt) {
@@ -151,7 +159,8 @@ final class FreshBalances {
     Heartbeat since = new Heartbeat(0, 0, before.verified());
     ReadDoubt doubt = new ReadDoubt(WrongReads.one(null, read), since, now, receipt, true);
     long afterTheRead = now.ordinal() + BalanceChanges.HEARTBEATS_AHEAD;
-    Question question = new Question.NextHeartbeat(doubt, afterTheRead);
+    Question question =
+        new Question.NextHeartbeat(promised ? doubt : doubt.withoutProof(), afterTheRead);
     Map<String, String> tails = new TreeMap<>(before.tails());
     tails.keySet().retainAll(members);
     lastRaised =

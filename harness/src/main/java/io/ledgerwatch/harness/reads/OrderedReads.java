@@ -344,21 +344,30 @@ final class OrderedReads {
         && (shown.fences() || shown.sequence() != written.sequence() || shown.equals(written));
   }
 
-  /** One stale account of a read is enough to follow. */
+  /** One stale account of a read is enough to follow, beside a few with a third balance. */
   private void findStaleLeg(Read read) {
     Rows rows = read.rows;
     int row = read.asked.size();
+    int thirds = 0;
     for (int i = 0; i < read.asked.size(); i++) {
       Asked one = read.asked.get(i);
-      if (one.leg != null
-          && Decimal.read(rows.values(), row++) == one.leg.before()
-          && reached(rows, i) >= one.reached) {
+      if (one.leg == null) {
+        continue;
+      }
+      long got = Decimal.read(rows.values(), row++);
+      boolean third = got != one.leg.before();
+      if (got != one.leg.after()
+          && got != Decimal.MALFORMED
+          && reached(rows, i) >= one.reached
+          && (!third || thirds++ < FEW_ROWS)) {
         StaleLegs.Stale stale =
             new StaleLegs.Stale(
-                one.leg, one.watched.batch.since, heartbeat(rows), rows.version(), read.at);
+                one.leg, got, one.watched.batch.since, heartbeat(rows), rows.version(), read.at);
         legs.save(stale, lives);
         read.waiting.add(() -> legs.follow(stale));
-        return;
+        if (!third) {
+          return;
+        }
       }
     }
   }

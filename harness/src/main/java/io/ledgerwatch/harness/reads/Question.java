@@ -176,7 +176,8 @@ public sealed interface Question extends Suspicion.OfARead
       WrongReads reads = WrongReads.one(copy.copy(), read);
       return shared
           .<Answer>map(
-              later -> new ForTheAudit(new ReadDoubt(reads, later, later, null, false, true)))
+              later ->
+                  new ForTheAudit(new ReadDoubt(reads, later, later, null, false).withoutProof()))
           .orElse(Plain.NONE_YET);
     }
 
@@ -254,7 +255,8 @@ public sealed interface Question extends Suspicion.OfARead
       return question
           .ask(copy)
           .thenCompose(
-              answer -> copy.state().thenApply(now -> isSame(now) ? answer : Plain.EXCUSED));
+              answer ->
+                  copy.state().thenApply(now -> isSame(now) ? answer.in(before) : Plain.EXCUSED));
     }
 
     private boolean isSame(CopyState now) {
@@ -324,7 +326,7 @@ public sealed interface Question extends Suspicion.OfARead
 
     private Answer judge(Answer answer, CopyState now) {
       if (now.life().equals(before.life())) {
-        return answer;
+        return answer.in(before);
       }
       boolean keptAll =
           !now.tail().isEmpty()

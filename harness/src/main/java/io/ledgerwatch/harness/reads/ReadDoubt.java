@@ -1,8 +1,10 @@
 package io.ledgerwatch.harness.reads;
 
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.Row;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     the history to check them against is gone
  * @param unprovable whether an unreported restart may explain them, so that they can only be
  *     cleared
+ * @param shownIn the copy's state when it showed {@code until}, if it tells when it goes back
  */
 public record ReadDoubt(
     WrongReads reads,
@@ -23,11 +26,12 @@ public record ReadDoubt(
     Heartbeat until,
     @Nullable Slot receipt,
     boolean usual,
-    boolean unprovable)
+    boolean unprovable,
+    @Nullable CopyState shownIn)
     implements Suspicion.OfARead {
   public ReadDoubt(
       WrongReads reads, Heartbeat since, Heartbeat until, @Nullable Slot receipt, boolean usual) {
-    this(reads, since, until, receipt, usual, false);
+    this(reads, since, until, receipt, usual, false, null);
   }
 
   /** A slot, and what it has {@link io.ledgerwatch.audit.Receipt#reached} with that transfer. */
@@ -39,10 +43,26 @@ public record ReadDoubt(
   }
 
   public ReadDoubt endingAt(Heartbeat later) {
-    return new ReadDoubt(reads, since, later, receipt, usual, unprovable);
+    return new ReadDoubt(reads, since, later, receipt, usual, unprovable, shownIn);
+  }
+
+  public ReadDoubt in(CopyState state) {
+    return Lives.goesForward(state)
+        ? new ReadDoubt(reads, since, until, receipt, usual, unprovable, state)
+        : this;
+  }
+
+  /**
+   * What is left to ask if {@code until} is no heartbeat of the audited history. A failover may
+   * have dropped it, but then the copy has to go back, and its tokens will show that.
+   */
+  public Optional<Question> ifOffTheChain() {
+    return Optional.ofNullable(shownIn)
+        .filter(any -> !usual)
+        .map(state -> new Question.UnlessRestarted(state, new Question.Unanswerable(read())));
   }
 
   ReadDoubt withoutProof() {
-    return new ReadDoubt(reads, since, until, receipt, usual, true);
+    return new ReadDoubt(reads, since, until, receipt, usual, true, shownIn);
   }
 }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.reads;
 
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Heartbeat;
@@ -18,12 +19,17 @@ import org.jspecify.annotations.Nullable;
  * transfers may have undone it, which is usual on a hot account. So it is doubted only if the
  * account then shows the transfer, and no third balance for two heartbeats. A copy that reads the
  * past is then asked again at that position, and of any other the audit has the history.
+ *
+ * <p>A balance that is neither the one before the transfer nor the one after is usual too, as later
+ * transfers make it. It becomes a suspicion only once it has come and gone in that way.
  */
 final class StaleLegs {
   private static final int MAX_FOLLOWED = 64;
 
   /** The leader has long since taken up the suspicion of an account that stays stale so long. */
   private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private static final long THIRD_KEPT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /**
    * What a committed transfer was to do to one account. If the store applies differences, it may
@@ -33,6 +39,7 @@ final class StaleLegs {
 
   static final class Stale {
     final Leg leg;
+    private final long got;
     private final Heartbeat since;
     private final long firstAt;
     private long lastAt;
@@ -40,16 +47,29 @@ final class StaleLegs {
     private long position;
     private int reads = 1;
     private boolean healed;
-    private boolean hasTokens;
+    private CopyState state = CopyState.UNKNOWN;
     private @Nullable Suspicion saved;
 
-    Stale(Leg leg, Heartbeat since, Heartbeat shown, long position, long at) {
+    Stale(Leg leg, long got, Heartbeat since, Heartbeat shown, long position, long at) {
+      this.got = got;
       this.position = position;
       this.leg = leg;
       this.since = since;
       this.shown = shown.ordinal();
       firstAt = at;
       lastAt = at;
+    }
+
+    boolean isAThirdBalance() {
+      return got != leg.before;
+    }
+
+    private How how() {
+      return isAThirdBalance() ? How.NEVER_HELD : How.RECEIPT;
+    }
+
+    private boolean hasTokens() {
+      return Lives.goesForward(state);
     }
   }
 
@@ -66,14 +86,17 @@ final class StaleLegs {
 
   /** Saves what the leader needs to judge the read, should this node not get to the end. */
   void save(Stale one, Lives<?> lives) {
+    one.state = lives.state();
+    if (one.isAThirdBalance()) {
+      return;
+    }
     Question question =
         copy.readsThePast()
             ? secondRead(one)
             : new Question.NextHeartbeat(
                 new ReadDoubt(reads(one, How.RECEIPT), one.since, one.since, one.leg.receipt, true),
                 one.shown + BalanceChanges.HEARTBEATS_AHEAD);
-    one.hasTokens = Lives.goesForward(lives.state());
-    if (one.hasTokens) {
+    if (one.hasTokens()) {
       one.saved = book.raise(copy.copy(), new Question.UnlessRestarted(lives.state(), question));
     } else if (lives.goesBySilence()) {
       one.saved = book.raise(copy.copy(), new Question.Unprovable(question));
@@ -83,7 +106,11 @@ final class StaleLegs {
   void follow(Stale one) {
     followed.add(one);
     if (followed.size() > MAX_FOLLOWED) {
-      followed.remove();
+      followed.remove(
+          followed.stream()
+              .filter(Stale::isAThirdBalance)
+              .findFirst()
+              .orElseGet(followed::element));
     }
   }
 
@@ -92,12 +119,15 @@ final class StaleLegs {
    * also fails if the reader is cut off.
    */
   void broken() {
-    followed.stream().filter(one -> one.hasTokens).forEach(this::clear);
+    followed.stream().filter(Stale::hasTokens).forEach(this::clear);
     followed.clear();
   }
 
   List<Stale> toRead(long now) {
-    followed.removeIf(one -> now - one.firstAt > KEPT_NANOS);
+    followed.removeIf(
+        one ->
+            now - one.firstAt
+                > (one.isAThirdBalance() && !one.healed ? THIRD_KEPT_NANOS : KEPT_NANOS));
     return List.copyOf(followed);
   }
 
@@ -106,7 +136,7 @@ final class StaleLegs {
     for (int i = 0; i < asked.size(); i++) {
       Stale one = asked.get(i);
       long balance = Decimal.read(rows.values(), first + i);
-      if (balance == one.leg.before && !one.healed) {
+      if (balance == one.got && !one.healed) {
         one.reads++;
         one.lastAt = at;
         one.position = rows.version();
@@ -124,11 +154,13 @@ final class StaleLegs {
 
   /** Whether an account may yet be doubted that was first seen stale, or last, after this time. */
   boolean followsSince(long time) {
-    return followed.stream().anyMatch(one -> (one.healed ? one.lastAt : one.firstAt) - time > 0);
+    return followed.stream()
+        .filter(one -> one.healed || !one.isAThirdBalance())
+        .anyMatch(one -> (one.healed ? one.lastAt : one.firstAt) - time > 0);
   }
 
   private void doubt(Stale one, Heartbeat until) {
-    if (copy.readsThePast() && !one.hasTokens) {
+    if (copy.readsThePast() && !one.hasTokens()) {
       // Two reads at one position prove nothing across a failover, however quick. The leader asks.
       return;
     }
@@ -139,16 +171,22 @@ final class StaleLegs {
             if (answer instanceof Answer.Contradicted) {
               book.prove(reads(one, How.SECOND_READ), one.saved);
             }
-            if (answer instanceof Answer.ForTheAudit passed && one.saved != null) {
-              book.replace(one.saved, passed.doubt());
+            if (answer instanceof Answer.ForTheAudit passed) {
+              pass(one, passed.doubt());
             } else if (failure == null) {
               clear(one);
             }
           });
       return;
     }
-    ReadDoubt doubt =
-        new ReadDoubt(reads(one, How.RECEIPT), one.since, until, one.leg.receipt, false);
+    pass(
+        one,
+        new ReadDoubt(
+                reads(one, one.how()), one.since, until, one.leg.receipt, one.isAThirdBalance())
+            .in(one.state));
+  }
+
+  private void pass(Stale one, ReadDoubt doubt) {
     if (one.saved == null) {
       book.raise(copy.copy(), doubt);
     } else {
@@ -168,7 +206,7 @@ final class StaleLegs {
 
   private WrongReads reads(Stale one, How how) {
     Leg leg = one.leg;
-    Row row = new Row(how, leg.account, one.position, "" + leg.before, "" + leg.after);
+    Row row = new Row(how, leg.account, one.position, "" + one.got, "" + leg.after);
     long millis = TimeUnit.NANOSECONDS.toMillis(one.lastAt - one.firstAt);
     return new WrongReads(copy.copy(), one.reads, millis, List.of(row));
   }

@@ -8,6 +8,8 @@ import static org.mockito.Mockito.mock;
 import static org.mockito.Mockito.when;
 
 import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Bank;
@@ -22,6 +24,7 @@ import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.reads.Question;
 import io.ledgerwatch.harness.reads.ReadDoubt;
 import io.ledgerwatch.harness.reads.Suspicion;
 import io.ledgerwatch.harness.reads.Suspicions;
@@ -38,6 +41,8 @@ class DoubtAuditTest {
   private static final long SLOT = Streams.slotKey(Streams.id(0, 1), 0, 8);
 
   private final Changes history = new Changes(4);
+  private Heartbeat shown = new Heartbeat(2, 2, 2);
+  private CopyState state = CopyState.UNKNOWN;
 
   @Test
   void theReadIsWrongIfItsCommitMadeThatChange() {
@@ -74,6 +79,17 @@ class DoubtAuditTest {
     assertThat(open()).isEmpty();
   }
 
+  @Test
+  void aHeartbeatOfAnotherBranchClearsItOnlyIfNoTokenCouldShowAFailover() {
+    shown = new Heartbeat(2, 99, 2);
+    assertThat(open()).isEmpty();
+
+    state = new CopyState("first", "1", "", 0);
+    assertThat(open())
+        .singleElement()
+        .matches(one -> one.stage() instanceof Question.UnlessRestarted);
+  }
+
   private boolean isFiled() {
     List<Suspicion> open = open();
     assertThat(open).allMatch(one -> one.stage() instanceof Suspicion.Proven);
@@ -90,6 +106,7 @@ class DoubtAuditTest {
     FactKeeper keeper = new FactKeeper(node, setting, shelf, Clock.systemUTC());
     Layout layout = mock(Layout.class);
     when(layout.listsCommits("a")).thenReturn(true);
+    when(layout.kind("a")).thenReturn(CopyKind.MEMBER);
     Auditors auditors = mock(Auditors.class);
     when(auditors.layout()).thenReturn(layout);
     when(auditors.captured(any(), any(KeyRange.class)))
@@ -109,7 +126,7 @@ class DoubtAuditTest {
     WrongReads.Row row = new WrongReads.Row(WrongReads.How.RECEIPT, 1, 0, "997", "998");
     WrongReads reads = new WrongReads("a", 1, 0, List.of(row));
     ReadDoubt doubt =
-        new ReadDoubt(reads, end.heartbeat, end.heartbeat, new ReadDoubt.Slot(SLOT, 1), false);
+        new ReadDoubt(reads, end.heartbeat, shown, new ReadDoubt.Slot(SLOT, 1), false).in(state);
     keeper.learn(Facts.of(Suspicions.NONE.with(new Suspicion("worker", 1, "a", 0, doubt))));
     node.every(Duration.ofMillis(100), () -> doubts.advance(copy -> 2));
     world.run(Duration.ofSeconds(2));

@@ -88,6 +88,18 @@ class ReadAuditTest {
   }
 
   @Test
+  void aCopyThatTellsOfRestartsIsOnADroppedBranchOnlyIfItGoesBack() {
+    CopyState life = new CopyState("first", "1", "", 0);
+    Heartbeat madeUp = new Heartbeat(13, 999, 129);
+
+    assertThat(judge(ToldChanges.of(1, "primary", 103, 42, heartbeat(11), madeUp, life)))
+        .singleElement()
+        .extracting(Suspicion::stage)
+        .isInstanceOfSatisfying(
+            Question.UnlessRestarted.class, stage -> assertThat(stage.before()).isEqualTo(life));
+  }
+
+  @Test
   void aBalanceThatMayBeOfACommitJustBeforeThisLeaderBarsAPassAndAccusesNobody() {
     assertThat(judge(change("primary", 100, 42, 1, heartbeat(3))))
         .singleElement()

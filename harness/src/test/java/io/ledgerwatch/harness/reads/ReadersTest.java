@@ -942,6 +942,25 @@ class ReadersTest {
   }
 
   @Test
+  @KnownIssue(
+      value = "a snapshot's heartbeat is held only against the ordinals of earlier ones",
+      failsWith = "the made-up heartbeats")
+  void aCopyMayShowNoHeartbeatThatWasNeverSent() {
+    startIdle(new CopyState("first", "1", "kept", 0));
+    store.garble =
+        (key, value) ->
+            key == Heartbeat.KEY
+                ? new Heartbeat(Heartbeat.parse(new String(value, US_ASCII)).ordinal(), 99, 1)
+                    .bytes()
+                : value;
+    run(1000);
+    store.garble = (key, value) -> value;
+    run(1500);
+
+    assertThat(books.values()).as("the made-up heartbeats").flatMap(Suspicions::open).isNotEmpty();
+  }
+
+  @Test
   void theAuditIsToldWhatHistoryFirstListed() {
     startIdle(new CopyState("first", "", "", 0), CopyKind.MEMBER);
     assertThat(listed).as("the first lists").isNotEmpty();

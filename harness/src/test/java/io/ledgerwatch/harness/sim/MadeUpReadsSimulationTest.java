@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.sim;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.ForwardingSnapshot;
 import io.ledgerwatch.api.ForwardingStore;
@@ -12,6 +13,8 @@ import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.sim.store.Mode;
@@ -33,6 +36,10 @@ class MadeUpReadsSimulationTest {
   /** Gives what is shown in place of a row's value; null is no row. */
   private interface Lie extends BiFunction<Long, String, String> {}
 
+  private static final Lie WRONG_BALANCES =
+      (key, value) ->
+          Text.isAccount(key) && key % 2 == 1 ? "" + (Long.parseLong(value) + 77) : value;
+
   private enum Told {
     IN_FRESH_READS,
     IN_READS_THAT_MAY_BE_STALE,
@@ -45,26 +52,26 @@ class MadeUpReadsSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "nothing bounds the history in which a stale balance must lie",
-      failsWith = "found \\[].*PASS")
-  void soIsOneThatMayBeStale() {
+  void oneThatMayBeStaleBarsAPass() {
     playWithWrongBalances(Told.IN_READS_THAT_MAY_BE_STALE);
   }
 
   @Test
-  @KnownIssue(
-      value = "a worker doubts a snapshot's balance only if it is impossible, or the one before",
-      failsWith = "found \\[].*PASS")
-  void soIsOneInAWorkersSnapshot() {
+  void oneInAWorkersSnapshotIsHeldAgainstHistory() {
     playWithWrongBalances(Told.IN_A_REPLICAS_SNAPSHOTS);
   }
 
+  @Test
+  @KnownIssue(
+      value = "a snapshot's balance is doubted only if its account then rests",
+      failsWith = "found \\[].*PASS")
+  void alsoIfEveryAccountKeepsChanging() {
+    Schedules.requireStillHold(
+        seed -> new Lying(seed, Told.IN_A_REPLICAS_SNAPSHOTS, WRONG_BALANCES), 3);
+  }
+
   private static void playWithWrongBalances(Told where) {
-    play(
-        where,
-        (key, value) ->
-            Text.isAccount(key) && key % 2 == 1 ? "" + (Long.parseLong(value) + 77) : value);
+    play(where, WRONG_BALANCES);
   }
 
   @ParameterizedTest
@@ -185,6 +192,14 @@ class MadeUpReadsSimulationTest {
 
     @Override
     void judge(RunState report) {
+      if (where == Told.IN_READS_THAT_MAY_BE_STALE && lie.equals(WRONG_BALANCES)) {
+        // The account may have had that balance before the history that is left.
+        assertThat(report.findings()).isEmpty();
+        assertThat(report.ending().reasons())
+            .extracting(Reason::code)
+            .containsExactly(ReasonCode.UNSETTLED_READ);
+        return;
+      }
       List<String> kinds = report.findings().stream().map(Finding::kind).distinct().toList();
       require(
           kinds.equals(List.of("wrong-read")),

@@ -19,22 +19,32 @@ class NoTokensSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a balance that is judged late is not excused by the transfers that a crash undid",
-      failsWith = "(?s)no pass.*unsettled-read, text=A read of primary gave")
   void alsoIfAnAuditorThenStandsStill() {
-    Schedules.requireStillHold(
-        seed ->
-            new QuietFailover(seed) {
-              @Override
-              void failOver(long lasts) {
-                super.failOver(lasts);
-                world.after(
-                    lasts / 8,
-                    () -> faults.pause(oneOf(spec.auditors()), 7000 * World.MILLISECOND));
-              }
-            },
-        100);
+    Schedules.requireStillHold(seed -> withAPausedAuditor(seed, false), 100);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "only the lead auditor's memory has the fenced transfers that the log has dropped",
+      failsWith = "(?s)no pass.*unsettled-read, text=A read of primary gave")
+  void andTheLeadAuditorChangesMeanwhile() {
+    Schedules.requireStillHold(seed -> withAPausedAuditor(seed, true), 100);
+  }
+
+  private static Schedule withAPausedAuditor(long seed, boolean newLeader) {
+    return new QuietFailover(seed) {
+      @Override
+      void failOver(long lasts) {
+        super.failOver(lasts);
+        world.after(
+            lasts / 8, () -> faults.pause(oneOf(spec.auditors()), 7000 * World.MILLISECOND));
+        if (newLeader) {
+          world.after(
+              lasts / 8 + 6500 * World.MILLISECOND,
+              () -> faults.kill(leader().orElseThrow(), 1000 * World.MILLISECOND));
+        }
+      }
+    };
   }
 
   private static class QuietFailover extends SoundSchedule {
