@@ -10,6 +10,8 @@
 
 **Fix.** The login, the role and the schema have fixed names, so `clean` looks for them whether or not its notes are there. It drops what it may, and names the rest. A login that is still a definer stays, since `mysqldump` fails at a view with none. Only a session that may read `mysql` is shown other logins; for any other, the list is still all that there is.
 
+The first fix also took the standing role's grants from a schema that no run had used. A model tester of it found that; with no mark, only an empty schema that a run made now loses them (`cleanTakesNoGrantFromASchemaThatNoRunHad`).
+
 A login that meets another's tables is told whose they are.
 
 A `NOINHERIT` member of the ledger's role was told to make that role. It is now given the statement that it needs. From release 16, a login that makes the role grants it `WITH INHERIT TRUE`. `SET ROLE` would not be enough, as the login must read and publish the role's tables.

@@ -21,6 +21,8 @@ An earlier fix did that on each member, and only if `SHOW REPLICAS` named a stra
 
 So the definer must be a login that replicas already have, or they must apply a new one. Only the user can give the first: a login with just `GRANT ALL` on the run's database.
 
+On MariaDB, an unlisted replica was given ten filters in turn, on the database `mysql` and on single tables of it. None stopped it. Two that ignore `mysql.tables_priv` let the locked login in and not its `DROP USER`.
+
 **Followers.** The refusal also met a replica that was one of the plan's followers, and so could not be listed as a member. The claim is now told of followers of its own kind, and asks each what it asks a member, and for its own replicas. One that cannot be asked is a stranger as before, so nothing new is refused.
 
 **Test.** `MysqlReplicasTest.aFollowerIsAskedWhetherItAppliesLogins`, `LedgersOnServers.noReplicaHasToApplyTheLoginOfASetupOfPlainTables` and `MysqlReplicasTest.noLoginIsSentToAReplicaThatThePlanDoesNotList`. Each class has one more that is expected to fail.

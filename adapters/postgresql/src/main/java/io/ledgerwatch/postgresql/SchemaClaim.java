@@ -136,7 +136,7 @@ final class SchemaClaim implements AutoCloseable {
           }
           schema.begin(connection);
           if (!isMarked(connection)) {
-            schema.dropUnused(connection);
+            schema.dropRemains(connection);
           }
           Sql.execute(connection, "COMMIT");
           return true;

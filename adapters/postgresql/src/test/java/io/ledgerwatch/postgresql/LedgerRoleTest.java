@@ -395,6 +395,24 @@ class LedgerRoleTest extends OnASharedServer {
         .hasMessageContaining("belong to admin");
   }
 
+  @Test
+  void cleanTakesNoGrantFromASchemaThatNoRunHad() throws Exception {
+    server.execute(
+        """
+        CREATE SCHEMA run AUTHORIZATION postgres; GRANT USAGE ON SCHEMA run TO %s;
+        ALTER DEFAULT PRIVILEGES FOR ROLE postgres IN SCHEMA run GRANT SELECT ON TABLES TO %1$s"""
+            .formatted(STANDING));
+    try {
+      List<String> granted = server.column(STATE);
+
+      ADAPTER.remove(withNoSetup(PLAIN));
+
+      assertThat(server.column(STATE)).containsExactlyInAnyOrderElementsOf(granted);
+    } finally {
+      server.execute("DROP SCHEMA run CASCADE");
+    }
+  }
+
   private static StoreSettings withNoSetup(String login) throws IOException {
     String user = Files.writeString(dir.resolve(login), login).toString();
     return server.settings("run").withOptions(Map.of("user_file", user));

@@ -170,7 +170,7 @@ public record LedgerRole(SchemaNames layout) {
     ofRun().drop(connection);
   }
 
-  private MadeRole ofRun() {
+  MadeRole ofRun() {
     return new MadeRole(layout.runName());
   }
 

@@ -22,6 +22,10 @@ public record PostgresSchema(SchemaNames layout) {
   private static final Pattern MARK =
       Pattern.compile("\n?(" + IN_USE + "|" + FREE + ")(?:" + ACCOUNTS + "([0-9]{1,18}))?\\z");
 
+  private static final String OBJECTS =
+      "SELECT pg_describe_object(classid, objid, 0) FROM pg_depend"
+          + " WHERE refclassid = 'pg_namespace'::regclass AND refobjid = to_regnamespace(?)";
+
   /** The comment on a schema, a table or a role that Ledgerwatch made. */
   static final String MADE_HERE = "Made by Ledgerwatch";
 
@@ -197,10 +201,22 @@ public record PostgresSchema(SchemaNames layout) {
   }
 
   /**
-   * Drops the role and the schema, if a run made them and nothing needs them. They can outlast the
-   * tables, if one login made or granted what another may not undo.
+   * For a schema with no mark. It or its role can outlast the tables, if one login made or granted
+   * what another may not undo. Grants there are the user's, unless a run made the schema and it
+   * holds nothing else.
    */
-  public void dropUnused(Connection connection) throws SQLException {
+  public void dropRemains(Connection connection) throws SQLException {
+    String notGrants = OBJECTS + " AND classid <> 'pg_default_acl'::regclass";
+    if (madeSchema(connection)
+        && Sql.text(connection, notGrants, SchemaNames.quote(layout.schema())).isEmpty()) {
+      dropUnused(connection);
+    } else {
+      new LedgerRole(layout).ofRun().drop(connection);
+    }
+  }
+
+  /** Drops the role and the schema, if a run made them and nothing needs them. */
+  private void dropUnused(Connection connection) throws SQLException {
     new LedgerRole(layout).drop(connection);
     if (madeSchema(connection) && anyObject(connection).isEmpty()) {
       Sql.tries(
@@ -210,7 +226,7 @@ public record PostgresSchema(SchemaNames layout) {
     }
   }
 
-  /** Sentences for the user on what {@link #dropUnused} has left. */
+  /** Sentences for the user on the schema and the role, if they are left. */
   public List<String> remains(Connection connection) throws SQLException {
     List<String> stays = new ArrayList<>();
     if (madeSchema(connection)) {
@@ -227,11 +243,7 @@ public record PostgresSchema(SchemaNames layout) {
   }
 
   private Optional<String> anyObject(Connection connection) throws SQLException {
-    return Sql.text(
-        connection,
-        "SELECT pg_describe_object(classid, objid, 0) FROM pg_depend"
-            + " WHERE refclassid = 'pg_namespace'::regclass AND refobjid = to_regnamespace(?)",
-        SchemaNames.quote(layout.schema()));
+    return Sql.text(connection, OBJECTS, SchemaNames.quote(layout.schema()));
   }
 
   /** A publication of the schema was made for these tables, if they came with the schema. */
