@@ -11,4 +11,7 @@ Tried: each holder forgot all but the last eight closures that were retired and 
 By reading, forgetting cannot be local: only the closure says that a stream is retired, so a peer that still has the stream brings it back.
 A fix needs the group to agree on one total for many streams, or a restarted worker to go on in its old stream. Either changes the log's format.
 
+Measured: a worker node was killed every 15 s at 2,000 transfers a second, on starved cores. Over 128 streams with 3,050 open transfers, a log node's heap gained about 0.7 MB of closures, and the lead auditor's about as much.
+A simulated run of 15 minutes with no fault was weighed object by object. Of what had grown, only [the kept windows](windows-piled-up-at-a-low-rate.md) were found to have no bound.
+
 Test: `RetiredStreamsTest`, expected to fail.

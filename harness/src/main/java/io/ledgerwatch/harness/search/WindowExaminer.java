@@ -96,7 +96,7 @@ final class WindowExaminer {
   private final Map<Long, Exhibit> numberings = new TreeMap<>();
 
   /** The windows whose rows have been asked for. */
-  private final Set<Long> searched = new HashSet<>();
+  private final Set<Long> asked = new HashSet<>();
 
   WindowExaminer(
       Auditors auditors,
@@ -122,7 +122,7 @@ final class WindowExaminer {
 
   /** Whether a window has been searched in vain, so that it may hide an earlier bad commit. */
   boolean isUnread(Window window) {
-    return searched.contains(window.ordinal()) && !differing.containsKey(window.ordinal());
+    return asked.contains(window.ordinal()) && !differing.containsKey(window.ordinal());
   }
 
   /**
@@ -143,7 +143,7 @@ final class WindowExaminer {
     }
     readings.values().removeIf(reading -> reading.pieces().isEmpty());
     if (!readings.isEmpty()) {
-      searched.add(end.ordinal());
+      asked.add(end.ordinal());
     }
     return Narrowing.of(loop, auditors, slowWork, readings)
         .thenCompose(narrowing -> find(start, end, readings, narrowing))
