@@ -29,6 +29,9 @@ final class Closing {
   /** How long a run that can no longer pass waits for a check that has stopped moving. */
   private static final Duration LOST_CAUSE_WAIT = Duration.ofSeconds(10);
 
+  /** A worker goes on looking for a commit on a copy that lacks it for 15 s, and then says so. */
+  private static final Duration WITNESS_WAIT = Duration.ofSeconds(20);
+
   private static final int PATIENCES_IN_ALL = 10;
 
   private final Loop loop;
@@ -103,6 +106,7 @@ final class Closing {
         + searches.finished()
         + faults.pulse()
         + auditors.headway()
+        - witnesses.silent().size()
         + keeper.facts().headway();
   }
 
@@ -153,6 +157,11 @@ final class Closing {
     }
     Duration patience =
         facts.clean() || !searches.idle() || isCountingALoss() ? longest() : LOST_CAUSE_WAIT;
+    if (logIsClosed() && !witnesses.isQuiet() && patience.compareTo(WITNESS_WAIT) < 0) {
+      patience = WITNESS_WAIT;
+    }
+    // After a fork there may be no last heartbeat. The finding lists the copies that were not read.
+    boolean lacksOnlySlots = examined || (forked && logIsFinal());
     // Each new leader starts over, which looks like headway, so the whole closing has a limit too.
     if (facts.clock().stalledMillis() > patience.toMillis()
         || facts.clock().waitedMillis()
@@ -160,7 +169,7 @@ final class Closing {
                 + CheckQuery.timeFor(spec.checks()).toMillis()) {
       return Optional.of(
           inconclusive(
-              !owed.isEmpty() || (examined && !facts.clean())
+              !owed.isEmpty() || (lacksOnlySlots && !facts.clean())
                   ? owed
                   : List.of(stalled(audit, searches))));
     }
@@ -187,7 +196,10 @@ final class Closing {
     if (logIsClosed() && !atRisk.isEmpty()) {
       return MissingReplies.reason(atRisk, keeper.facts());
     }
-    String waitingFor = audit.standing().waitingFor(prover.last());
+    String waitingFor =
+        logIsClosed() && witnesses.awaitsAWorker()
+            ? "a worker to hand its replies in, or to read its last commits back"
+            : audit.standing().waitingFor(prover.last());
     if (waitingFor.isEmpty()) {
       waitingFor = searches.idle() ? "the intent log" : "the search that a failed check began";
     }

@@ -73,11 +73,16 @@ final class RollCall {
             || (silent.isEmpty() && !keeper.facts().clean()));
   }
 
+  boolean awaitsAWorker() {
+    return workers.busy();
+  }
+
   Set<String> silent() {
     return silent;
   }
 
-  private boolean isQuiet() {
+  /** Whether nobody has more to say, and the log's status is newer than their last word. */
+  boolean isQuiet() {
     return quietSince != null && log.statusAskedAt() - quietSince > 0;
   }
 }

@@ -288,6 +288,44 @@ class ClosingTest {
   }
 
   @Test
+  void afterAForkACopyThatCannotBeReadIsNoFaultOfTheLog() {
+    findALoss(true);
+    forked = true;
+    takesHeartbeats = false;
+    knowsLosses = false;
+    assertGivesUp(LOST_CAUSE);
+  }
+
+  @Test
+  void afterAForkALogThatStaysOpenIsStillNamed() {
+    findALoss(true);
+    forked = true;
+    knowsLosses = false;
+    close.openStreams = 1;
+    assertGivesUp(LOST_CAUSE, ReasonCode.CLOSING_INCOMPLETE);
+  }
+
+  /** A worker reads a copy that lacks one of its commits for 15 s. */
+  @Test
+  void aFailedRunOutwaitsAWorkerThatReadsALostCommitBack() {
+    findALoss(true);
+    close.handingIn = true;
+    assertThat(run(15)).isEqualTo(15);
+    long headway = closing.headway(audit, searches);
+    close.handingIn = false;
+    run(0.2);
+    assertThat(closing.headway(audit, searches)).isNotEqualTo(headway);
+    assertGivesUp(AT_ONCE);
+  }
+
+  @Test
+  void aWorkerThatNeverFinishesIsNamed() {
+    close.handingIn = true;
+    assertGivesUp(MAX_PAUSE, ReasonCode.CLOSING_INCOMPLETE);
+    assertThat(ending.reasons().get(0).text()).contains("waited for a worker");
+  }
+
+  @Test
   void aLossIsWorthTheLongWaitOnlyWhileItCanStillBeCounted() {
     findALoss(false);
     knowsLosses = false;
