@@ -40,6 +40,7 @@ final class Assembler {
 
   private final Bookmark from;
   private final BiConsumer<Unjudged, String> unjudged;
+  private final Runnable requireEveryBoundary;
   private final GivenCommits given;
   private final BrokenLinks links;
   private final Balances balances;
@@ -69,8 +70,17 @@ final class Assembler {
     default void restated(long key, byte @Nullable [] value) {}
   }
 
+  /**
+   * {@code requireEveryBoundary} is run when the transaction topic lacks a commit or has it out of
+   * order, and throws if the brokers may be the cause.
+   */
   Assembler(
-      Bookmark from, long firstBalance, int remembered, BiConsumer<Unjudged, String> unjudged) {
+      Bookmark from,
+      long firstBalance,
+      int remembered,
+      BiConsumer<Unjudged, String> unjudged,
+      Runnable requireEveryBoundary) {
+    this.requireEveryBoundary = requireEveryBoundary;
     this.from = from;
     this.unjudged = unjudged;
     balances = new Balances(from.spelling(), firstBalance);
@@ -251,6 +261,9 @@ final class Assembler {
 
   private void give(NextCommit next, Output output) {
     OpenCommit commit = next.commit();
+    if (next.isOvertaken() || (commit.hasEnd() && given.all().covers(commit.source()))) {
+      requireEveryBoundary.run();
+    }
     List<RowEvent> rows = next.rows().stream().map(Lane.Waiting::event).toList();
     if (!hasGivenAnAccount()) {
       rows.forEach(row -> requireFitOpening(row, commit));
@@ -370,6 +383,7 @@ final class Assembler {
     if (row.event().namesNoCommit()) {
       stray(row, "names no transaction");
     } else if (!given.has(row.event().commit())) {
+      requireEveryBoundary.run();
       stray(row, "is of a commit that the transaction topic lacks");
     } else if (differs(row.event())) {
       stray(row, "repeats a commit with another value");

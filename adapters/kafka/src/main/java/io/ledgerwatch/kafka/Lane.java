@@ -33,6 +33,7 @@ final class Lane {
   private final Deque<Restated> restated = new ArrayDeque<>();
 
   private final long start;
+  private final long recallFrom;
 
   /** By offsets of the transaction topic: where the rows of all later commits begin here. */
   private final NavigableMap<Long, Long> trail = new TreeMap<>();
@@ -51,7 +52,8 @@ final class Lane {
   private boolean inRun;
   private boolean busy;
   private boolean trimmed;
-  private long lastGap = -1;
+  private boolean hasHadARow;
+  private long lastGap;
   private long lastGiven = -1;
 
   record Waiting(RowEvent event, OpenCommit commit, Lane lane, long offset, long sentMillis) {}
@@ -66,10 +68,13 @@ final class Lane {
    * @param inRun whether the records of earlier runs are behind it
    * @param busy whether it has had a row of the kind that a run goes on writing
    * @param trimmed whether records just before its first row may have been deleted
+   * @param gap whether offsets may have been left out since the last row that was given
    */
-  record Place(long offset, long recallFrom, boolean inRun, boolean busy, boolean trimmed) {
+  record Place(
+      long offset, long recallFrom, boolean inRun, boolean busy, boolean trimmed, boolean gap) {
     Place atMost(long limit) {
-      return new Place(Math.min(offset, limit), Math.min(recallFrom, limit), inRun, busy, trimmed);
+      return new Place(
+          Math.min(offset, limit), Math.min(recallFrom, limit), inRun, busy, trimmed, gap);
     }
   }
 
@@ -77,7 +82,9 @@ final class Lane {
     this.name = name;
     this.table = table;
     start = place.offset;
+    recallFrom = place.recallFrom;
     next = start;
+    lastGap = place.gap ? start : -1;
     trail.put(-TRAIL_STEP, place.recallFrom);
     inRun = place.inRun;
     busy = place.busy;
@@ -90,6 +97,18 @@ final class Lane {
 
   SqlTable table() {
     return table;
+  }
+
+  /**
+   * Whether this is the record just before the run, which is read only to show that no offset is
+   * left out in front of the run's first.
+   */
+  boolean closesTheGapInFront(long offset) {
+    if (offset >= recallFrom) {
+      return false;
+    }
+    lastGap = -1;
+    return true;
   }
 
   /** Notes any record, also one that is no row. */
@@ -154,6 +173,7 @@ final class Lane {
 
   Waiting add(RowEvent event, OpenCommit commit, long offset, long sentMillis) {
     busy |= !event.namesNoCommit() && (table != SqlTable.MARKER || event.key() == HEARTBEAT);
+    hasHadARow = true;
     waiting.add(new Waiting(event, commit, this, offset, sentMillis));
     return waiting.getLast();
   }
@@ -243,7 +263,7 @@ final class Lane {
   }
 
   boolean mayBeTrimmed() {
-    return trimmed && !waiting.isEmpty();
+    return trimmed && hasHadARow;
   }
 
   /**
@@ -257,7 +277,8 @@ final class Lane {
   Place place(long oldest) {
     trail.headMap(trail.floorKey(oldest)).clear();
     long offset = Math.min(firstWaiting(), restated.isEmpty() ? next : restated.getFirst().offset);
-    return new Place(offset, Math.min(offset, trail.firstEntry().getValue()), inRun, busy, trimmed);
+    return new Place(
+        offset, Math.min(offset, trail.firstEntry().getValue()), inRun, busy, trimmed, hasGap());
   }
 
   private static ByteBuffer wrap(byte @Nullable [] key) {

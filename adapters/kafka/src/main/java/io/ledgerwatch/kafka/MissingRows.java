@@ -153,9 +153,13 @@ final class MissingRows {
               .formatted(lane.name()));
     }
     if (lane.hasGap() && partitions.mayBeCompacted(lane)) {
-      throw new IllegalArgumentException(
-          "%s may have been compacted before it was read; set its min.compaction.lag.ms to the run's length, or cleanup.policy=delete"
-              .formatted(lane.name()));
+      throw compacted(lane.name());
     }
+  }
+
+  static IllegalArgumentException compacted(String partition) {
+    return new IllegalArgumentException(
+        "%s may have been compacted before it was read; set its min.compaction.lag.ms to the run's length, or cleanup.policy=delete"
+            .formatted(partition));
   }
 }

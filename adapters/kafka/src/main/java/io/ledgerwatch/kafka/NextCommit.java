@@ -88,6 +88,11 @@ final class NextCommit {
     return unreached.stream().anyMatch(row -> !has(row) && row.lane().startsUnannounced());
   }
 
+  /** Whether one of its rows has come, but behind a later commit's. */
+  boolean isOvertaken() {
+    return unreached.stream().anyMatch(row -> !has(row));
+  }
+
   /** Whether a record comes after one of these rows in its partition. */
   boolean precedes(Lane.Waiting other) {
     return rows.stream()

@@ -21,6 +21,12 @@ final class PartitionChecks implements MissingRows.Partitions {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final long LOOK_BACK = 200_000;
 
+  /**
+   * A BEGIN and an END. One offset alone is left out by each of Kafka's transactions, and by a
+   * BEGIN that was compacted for its END.
+   */
+  static final int OFFSETS_OF_A_COMMIT = 2;
+
   private final KafkaOptions options;
   private final Topics topics;
   private final Map<Lane, TopicPartition> partitions = new HashMap<>();
@@ -30,6 +36,8 @@ final class PartitionChecks implements MissingRows.Partitions {
   private long endsFor = Bookmark.NONE;
 
   private long readBelow;
+  private long nextBoundary;
+  private boolean boundariesHaveAGap;
 
   PartitionChecks(KafkaOptions options, Topics topics) {
     this.options = options;
@@ -44,6 +52,28 @@ final class PartitionChecks implements MissingRows.Partitions {
   /** Takes an offset of the transaction topic. */
   void mayHaveBeenReadBelow(long offset) {
     readBelow = offset;
+  }
+
+  void readBoundariesFrom(long offset) {
+    topics.consumer().seek(options.transactions(), offset);
+    nextBoundary = offset;
+  }
+
+  void reachedBoundary(long offset) {
+    boundariesHaveAGap |= offset - nextBoundary >= OFFSETS_OF_A_COMMIT;
+    nextBoundary = offset + 1;
+  }
+
+  /**
+   * Compaction removes the BEGIN and END of a commit that the connector has sent again, and so
+   * moves the commit behind later ones.
+   *
+   * @throws IllegalArgumentException if it may have done so
+   */
+  void requireEveryBoundary() {
+    if (boundariesHaveAGap && topics.compacts(options.transactions().topic()).orElse(true)) {
+      throw MissingRows.compacted(options.transactions().toString());
+    }
   }
 
   @Override

@@ -59,6 +59,9 @@ final class TopicReader implements FollowedLog {
   private long position;
   private long lookAt;
 
+  /** In the transaction topic. A record before this offset is read only to rule out a gap. */
+  private long firstBoundary;
+
   TopicReader(KafkaOptions options, Beginning run, String bookmark) {
     this(options, connect(options), System::nanoTime, run, bookmark);
   }
@@ -177,7 +180,8 @@ final class TopicReader implements FollowedLog {
   }
 
   private Assembler assembler(Bookmark from) {
-    return new Assembler(from, run.firstBalance(), REMEMBERED_COMMITS, this::note);
+    return new Assembler(
+        from, run.firstBalance(), REMEMBERED_COMMITS, this::note, checks::requireEveryBoundary);
   }
 
   /**
@@ -212,8 +216,11 @@ final class TopicReader implements FollowedLog {
       List<ConsumerRecord<byte[], byte[]>> batch = records.records(partition);
       for (ConsumerRecord<byte[], byte[]> record : batch) {
         if (lane == null) {
-          intake.takeBoundary(record);
-        } else {
+          checks.reachedBoundary(record.offset());
+          if (record.offset() >= firstBoundary) {
+            intake.takeBoundary(record);
+          }
+        } else if (!lane.closesTheGapInFront(record.offset())) {
           lane.ledIn(record.leaderEpoch().orElse(0), record.offset());
           intake.takeRow(record, lane);
         }
@@ -277,26 +284,32 @@ final class TopicReader implements FollowedLog {
     for (TopicPartition partition : fresh) {
       OffsetAndTimestamp first = firsts.get(partition);
       long offset = first == null ? ends.getOrDefault(partition, 0L) : first.offset();
+      long start = starts.getOrDefault(partition, 0L);
+      // The search by time passes over compacted records, so the offsets in front are read too.
+      long earliest = first == null ? offset : Math.min(start, offset);
       if (partition.equals(options.transactions())) {
         checks.mayHaveBeenReadBelow(knowsWhatWasRead ? 0 : ends.getOrDefault(partition, 0L));
-        consumer.seek(
-            partition,
-            from.recallFrom() == Bookmark.NONE
-                ? offset
-                : commits.recallFrom(starts.getOrDefault(partition, 0L)));
+        boolean recalls = from.recallFrom() != Bookmark.NONE;
+        firstBoundary = recalls ? commits.recallFrom(start) : offset;
+        checks.readBoundariesFrom(
+            recalls
+                ? firstBoundary
+                : Math.max(earliest, offset - PartitionChecks.OFFSETS_OF_A_COMMIT));
         continue;
       }
-      boolean trimmed = offset > 0 && offset <= starts.getOrDefault(partition, 0L);
+      Lane.Place saved = from.lanes().get(partition.toString());
+      long before = Math.max(earliest, offset - 1);
+      boolean trimmed = offset > 0 && offset <= start;
       Lane.Place place =
-          from.lanes()
-              .getOrDefault(
-                  partition.toString(), new Lane.Place(offset, offset, false, false, trimmed));
+          saved == null
+              ? new Lane.Place(offset, offset, false, false, trimmed, before < offset)
+              : saved;
       Lane lane = new Lane(partition.toString(), table(partition), place);
       lanes.put(partition, lane);
       commits.add(lane);
       checks.add(lane, partition);
-      long kept = Math.max(place.recallFrom(), starts.getOrDefault(partition, 0L));
-      consumer.seek(partition, Math.min(kept, place.offset()));
+      long kept = Math.max(place.recallFrom(), start);
+      consumer.seek(partition, saved == null ? before : Math.min(kept, place.offset()));
     }
   }
 

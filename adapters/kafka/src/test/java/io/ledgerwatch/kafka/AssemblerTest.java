@@ -241,13 +241,14 @@ class AssemblerTest {
 
     private void open(Bookmark from) {
       assembler =
-          new Assembler(from, FakeConnector.BALANCE, 8, (kind, first) -> unjudged.add(kind));
+          new Assembler(
+              from, FakeConnector.BALANCE, 8, (kind, first) -> unjudged.add(kind), () -> {});
       offsets.put(FakeConnector.TRANSACTIONS, (int) Math.max(0, from.recallFrom()));
       for (SqlTable table : SqlTable.values()) {
         for (int i = 0; i < FakeConnector.PARTITIONS; i++) {
           String name = table.label() + "-" + i;
           Lane.Place place =
-              from.lanes().getOrDefault(name, new Lane.Place(0, 0, false, false, trimmed));
+              from.lanes().getOrDefault(name, new Lane.Place(0, 0, false, false, trimmed, false));
           lanes.put(name, new Lane(name, table, place));
           offsets.put(name, (int) place.offset());
           assembler.add(lanes.get(name));

@@ -63,7 +63,16 @@ final class FakeTopics {
     records.forEach(one -> send(one.partition(), "{'id':" + id(one) + "}", one.json()));
   }
 
+  /** Adds a record that is older than any that a reader of the run asks for. */
+  void sendLongAgo(String name) {
+    send(name, "{'id':0}", "junk", ConsumerRecord.NO_TIMESTAMP);
+  }
+
   void send(String name, String key, String value) {
+    send(name, key, value, millis++);
+  }
+
+  private void send(String name, String key, String value, long stamp) {
     TopicPartition partition = partition(name);
     log(name)
         .add(
@@ -71,7 +80,7 @@ final class FakeTopics {
                 partition.topic(),
                 partition.partition(),
                 log(name).size(),
-                millis++,
+                stamp,
                 TimestampType.CREATE_TIME,
                 0,
                 0,

@@ -415,6 +415,87 @@ class TopicReaderTest {
     assertThatThrownBy(this::read).hasMessageContaining("may have been compacted");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void compactionOfTheRunsFirstRecordInAPartitionIsNoLoss(boolean afterAnEarlierRun) {
+    topics.compacts = Optional.of(true);
+    if (afterAnEarlierRun) {
+      topics.sendLongAgo("marker-0");
+    }
+    send(0, COMMITS);
+    topics.log("marker-0").set(afterAnEarlierRun ? 1 : 0, null);
+    assertThatThrownBy(this::read).hasMessageContaining("may have been compacted");
+  }
+
+  @Test
+  void anEarlierRunInACompactedTopicHidesNoLossOfThisRunsFirstRecord() {
+    topics.compacts = Optional.of(true);
+    topics.log("marker-0").add(null);
+    topics.sendLongAgo("marker-0");
+    List<Sent> all = connector.records();
+    all.remove(connector.records(5).get(1));
+    topics.send(all);
+    assertThat(read()).hasSize(writes(0, COMMITS).size() - 1);
+    assertThat(reader.lostMarkers()).isOne();
+  }
+
+  @Test
+  void aHoleThatCompactionLeftOutlivesItsReader() {
+    topics.compacts = Optional.of(true);
+    send(0, TRANSFER);
+    hold(FakeConnector.TRANSACTIONS);
+    int heartbeat = topics.log("marker-0").size();
+    send(TRANSFER, COMMITS);
+    topics.log("marker-0").set(heartbeat, null);
+    read();
+    restart();
+    topics.held.clear();
+    assertThatThrownBy(this::read).hasMessageContaining("may have been compacted");
+  }
+
+  /** Only the first of the commits that the connector sent again have been compacted. */
+  @ParameterizedTest
+  @CsvSource({
+    "false, 41, false",
+    "true, 41, false",
+    "false, 45, false",
+    "false, 0, false",
+    "false, 41, true",
+    "true, 41, true"
+  })
+  void compactionOfTheTransactionTopicIsNoDisorder(boolean mysql, int from, boolean readBefore) {
+    connector = connector(mysql);
+    topics.compacts = Optional.of(true);
+    send(0, 60);
+    if (readBefore) {
+      read();
+      restart();
+    }
+    send(from, COMMITS);
+    topics.log(FakeConnector.TRANSACTIONS).set(2 * from, null);
+    topics.log(FakeConnector.TRANSACTIONS).set(2 * from + 1, null);
+    assertThatThrownBy(this::read).hasMessageContaining("transaction-0 may have been compacted");
+  }
+
+  /** On MySQL a commit's BEGIN and END have the same key. */
+  @Test
+  void aTransactionTopicWithEveryBeginCompactedIsWhole() {
+    connector = connector(true);
+    topics.compacts = Optional.of(true);
+    send(0, COMMITS);
+    IntStream.range(0, COMMITS)
+        .forEach(n -> topics.log(FakeConnector.TRANSACTIONS).set(2 * n, null));
+    expectSound();
+  }
+
+  @Test
+  void retentionThatCutsIntoTheOpeningIsNoLoss() {
+    send(0, 2);
+    topics.log("account-0").set(0, null);
+    topics.starts.put(FakeTopics.partition("account-0"), 1L);
+    assertThatThrownBy(this::read).hasMessageContaining("retention.ms");
+  }
+
   @Test
   void rowsThatAreCountedUnderAnotherTableAreRefused() {
     topics.send(
