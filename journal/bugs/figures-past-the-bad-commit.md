@@ -9,7 +9,7 @@ Recorded in the project's own journal and manual.
 since they started, with an end record, or with its file of replies. `UnseenRollbackTest` shows it.
 
 If the writer's volume goes back with them, under a running kernel, its file vouches falsely. The leader's last count of the log shows that, unless they went back to after it, which is under half a second.
-Then every disk and every survivor is as after a plain kill of those nodes at that moment, so nobody can know. The other choice is to call no loss exact after such a kill.
+Then every disk and every survivor is as after a plain kill of those nodes at that moment, so nobody can know. The other choice is to call no loss exact after such a kill. That was not built: an inexact count also costs the loss its commit, so every plain kill of the harness beside a restore would get only bounds. One test in `UnseenRollbackTest` shows the false "exact", and is expected to fail.
 
 **Mended.** `history` listed a lost commit as aborted where its reply was destroyed. A transfer that was settled as aborted is now `unknown` there while its reply is missing with no excuse,
 or if its stream's records went back. `LogHistoryTest` shows both. For the load time, see [time with no leader](time-with-no-leader.md).

@@ -11,6 +11,7 @@ so with other tables in it a rise is still only a doubt. To have the adapter ref
 
 No commit is named. The commit is in the server's log and in its WAL. A role that may only `SELECT` reads neither, and if the run may read the WAL,
 the subscriber has a history and the commit is named.
+So no observer with those rights could name it. The count says neither which row nor when, the row is right again after its next transfer, and the server cannot read the past. A row that is still wrong at a snapshot is found there.
 
 Release 15 missed 4 updates in such a run, which passed. `n_tup_upd` cannot count those, as the local updates that cause them raise it too: it was 160,571 for 7,502 transfers.
 It does show that there are local updates, so before release 18 they are now a doubt, and the run is inconclusive even if nothing was missed. That is kept to tables with a further column and a further index.

@@ -66,7 +66,7 @@ final class Writeup {
                     damagedAfter.stream())
                 .min()
                 .orElse(0)
-            : mayBeTorn ? 0 : bySlots ? coverage.reach(copies) : Long.MAX_VALUE;
+            : mayBeTorn ? 0 : bySlots ? coverage.reach(copies) : checkedBeforeARead(entry, copies);
     String remark =
         named
             ? (anomaly.remark() + " " + ReadRule.longest(group)).strip()
@@ -137,6 +137,18 @@ final class Writeup {
                     .thenComparing(Finding.Lost::exact))
             .orElse(null),
         RemainsRule.label(cause.filings()));
+  }
+
+  /**
+   * A stale read shows one commit that its copy lacked. That copy may have left the others long
+   * before, unless it has been examined since.
+   */
+  private static long checkedBeforeARead(Group entry, List<String> copies) {
+    return entry.cause().exhibit() instanceof Exhibit.Reads
+        ? copies.stream()
+            .mapToLong(copy -> entry.coverage.examined().getOrDefault(copy, Long.MAX_VALUE))
+            .reduce(Long.MAX_VALUE, Math::min)
+        : Long.MAX_VALUE;
   }
 
   /** A search keeps only the first few aborted transfers, and counts them all. */

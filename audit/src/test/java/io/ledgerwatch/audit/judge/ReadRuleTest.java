@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReadRuleTest {
   private static final Judge JUDGE =
@@ -58,6 +60,19 @@ class ReadRuleTest {
     Exhibit named = new Exhibit.Reads(new WrongReads("b", 1, 0, List.of(row)), 232, 233, 233L);
     Exhibit rough = new Exhibit.Reads(new WrongReads("b", 90, 500, List.of(row)), 48, 49);
     assertThat(findings(rough, named)).extracting(Finding::firstBadCommit).containsExactly(233L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"120, 120", "300, 232"})
+  void aCopyThatLackedACommitIsRightOnlyAsFarAsItWasExamined(long examined, long goodThrough) {
+    Row row = new Row(How.ACKNOWLEDGEMENT, 1, 0, "7", "100");
+    Exhibit stale = new Exhibit.Reads(new WrongReads("b", 1, 0, List.of(row)), 232, 233, 233L);
+    Filing filing = new Filing(stale, Check.PROBE, Instant.EPOCH, Instant.EPOCH, List.of());
+    SearchExtent extent = new SearchExtent(Map.of("a", 100L, "b", examined), List.of());
+
+    assertThat(Grouping.entries(JUDGE, List.of(filing), extent))
+        .extracting(entry -> entry.finding().goodThrough())
+        .containsExactly(goodThrough);
   }
 
   @Test

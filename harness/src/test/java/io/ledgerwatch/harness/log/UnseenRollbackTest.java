@@ -3,14 +3,36 @@ package io.ledgerwatch.harness.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class UnseenRollbackTest {
+  private final Rig rig = new Rig();
+
   @Test
   void aCountOnVolumesThatWentBackIsALowerBound() {
-    Rig rig = new Rig();
+    commitTenAndGoBackToFive();
+    requireNoFalseExactCount();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a file of replies that went back with the log vouches for the stream's end",
+      failsWith = "transfers=3,.*exact=true")
+  void soItIsIfTheWorkersVolumeWentBackWithThem() {
+    long stream = commitTenAndGoBackToFive();
+    CompletableFuture<Void> taken =
+        rig.startWorker(Rig.WORKER).handIn(stream, rig.store.subList(0, 5), 5);
+    rig.tend(2);
+    rig.await(taken);
+    rig.run(5);
+    requireNoFalseExactCount();
+  }
+
+  private long commitTenAndGoBackToFive() {
     StreamWriter writer = rig.open();
     rig.commit(writer, 5);
     rig.run(1);
@@ -24,7 +46,10 @@ class UnseenRollbackTest {
           rig.start(node);
         });
     rig.run(5);
+    return writer.stream();
+  }
 
+  private void requireNoFalseExactCount() {
     Ledger.Loss loss = rig.lostAfter(2);
     assertThat(loss.exact() && loss.transfers() < 8).as("%s", loss).isFalse();
   }

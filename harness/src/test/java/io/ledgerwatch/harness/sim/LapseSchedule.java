@@ -29,6 +29,7 @@ final class LapseSchedule extends RunSchedule {
   private long backup;
   private boolean unseen;
   private boolean deposes;
+  private boolean overtaken;
   private List<Commit> lost = List.of();
 
   LapseSchedule(long seed, Sequel sequel) {
@@ -45,6 +46,13 @@ final class LapseSchedule extends RunSchedule {
     return this;
   }
 
+  /** It goes back by a moment, and then takes a transfer that was sent before all that it lost. */
+  LapseSchedule withATransferOvertaken() {
+    troubled = false;
+    overtaken = true;
+    return this;
+  }
+
   @Override
   Store connect(SimNode node) {
     return outcast.connect(node, super.connect(node));
@@ -52,6 +60,17 @@ final class LapseSchedule extends RunSchedule {
 
   @Override
   void plan() {
+    if (overtaken) {
+      underLoad(
+          2000,
+          4000,
+          () -> {
+            outcast.takeTheNextTransfersLate(900 * World.MILLISECOND);
+            world.after(60 * World.MILLISECOND, () -> backup = cluster.version());
+            world.after(250 * World.MILLISECOND, this::restore);
+          });
+      return;
+    }
     underLoad(300, 1000, () -> backup = cluster.version());
     underLoad(2000, Specs.LOAD.toMillis() - 1500, this::restore);
     if (deposes) {
@@ -63,7 +82,8 @@ final class LapseSchedule extends RunSchedule {
     faults.tell(MEMBER + " goes back to " + backup + " and " + sequel, 0);
     lost = cluster.transfersAfter(backup);
     // An audit that is in trouble may not have seen the member with those transfers.
-    unseen = (troubled || deposes) && !lost.stream().limit(1).allMatch(this::isVerified);
+    unseen =
+        (troubled || deposes || overtaken) && !lost.stream().limit(1).allMatch(this::isVerified);
     outcast.restore(backup);
     if (deposes) {
       leader().ifPresent(node -> faults.kill(node, 3000 * World.MILLISECOND));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.harness.sim.LapseSchedule.Sequel;
 import io.ledgerwatch.harness.sim.OmittedWriteSchedule.Mishap;
 import io.ledgerwatch.harness.sim.store.Mode;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +66,17 @@ class SoundCopiesSimulationTest {
   @Test
   void norIfItWentBackUnseenAndStillTakesTheirHeartbeats() {
     Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 70083);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "the order in which a stream drew its transfers is taken for that of their commits",
+      failsWith = "not one entry on replica-2(?s:.*)lost-history-\\d+-primary-replica-1")
+  void norIfItThenTakesATransferThatTheLostOnesHadOvertaken() {
+    Schedules.requireStillHold(
+        seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS).withATransferOvertaken(),
+        5,
+        35);
   }
 
   /** Its window has no heartbeat to end it, and so takes in some of their later transfers. */

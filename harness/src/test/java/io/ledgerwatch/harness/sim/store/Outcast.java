@@ -34,6 +34,7 @@ public final class Outcast {
   private boolean unlisted;
   private boolean oneHeartbeat;
   private Mishaps mishaps = Mishaps.NONE;
+  private long nextDelayNanos;
 
   public Outcast(Cluster cluster, String name) {
     this.cluster = cluster;
@@ -54,6 +55,11 @@ public final class Outcast {
    */
   public void takeWrites(Commits.Status reply) {
     answer = reply;
+  }
+
+  /** The next batch of transfers comes to this copy, and takes so long to get there. */
+  public void takeTheNextTransfersLate(long nanos) {
+    nextDelayNanos = nanos;
   }
 
   /** Goes back to a backup that ends at a version, and applies nothing more by itself. */
@@ -173,12 +179,14 @@ public final class Outcast {
                 && (oneHeartbeat
                     ? own.isEmpty() && batch.keys().get(0) == Heartbeat.KEY
                     : cluster.world.chance(1.0 / 3));
-        if (!takes) {
+        long delay = Text.isAccount(batch.keys().get(0)) ? nextDelayNanos : 0;
+        if (!takes && delay == 0) {
           return super.commit(batch);
         }
+        nextDelayNanos -= delay;
         cluster.witness().sent(batch);
         List<Commit> made = new ArrayList<>();
-        return node.askStore(() -> CompletableFuture.completedFuture(decide(batch, made)))
+        return node.askStore(() -> decideAfter(delay, batch, made))
             .whenComplete(
                 (reply, lost) ->
                     made.forEach(one -> one.heardBy = reply == null ? null : node.self()))
@@ -192,6 +200,16 @@ public final class Outcast {
             : super.mishaps(name, after);
       }
     };
+  }
+
+  private CompletableFuture<Commits> decideAfter(
+      long nanos, Transactions batch, List<Commit> made) {
+    if (nanos == 0) {
+      return CompletableFuture.completedFuture(decide(batch, made));
+    }
+    CompletableFuture<Commits> answers = new CompletableFuture<>();
+    cluster.world.after(nanos, () -> answers.complete(decide(batch, made)));
+    return answers;
   }
 
   private Commits decide(Transactions batch, List<Commit> made) {
