@@ -36,10 +36,6 @@ class MadeUpReadsSimulationTest {
   /** Gives what is shown in place of a row's value; null is no row. */
   private interface Lie extends BiFunction<Long, String, String> {}
 
-  private static final Lie WRONG_BALANCES =
-      (key, value) ->
-          Text.isAccount(key) && key % 2 == 1 ? "" + (Long.parseLong(value) + 77) : value;
-
   private enum Told {
     IN_FRESH_READS,
     IN_READS_THAT_MAY_BE_STALE,
@@ -53,7 +49,19 @@ class MadeUpReadsSimulationTest {
 
   @Test
   void oneThatMayBeStaleBarsAPass() {
-    playWithWrongBalances(Told.IN_READS_THAT_MAY_BE_STALE);
+    Schedules.requireAllHold(
+        2,
+        seed ->
+            new Lying(seed, Told.IN_READS_THAT_MAY_BE_STALE, MadeUpReadsSimulationTest::tooHigh) {
+              /** The account may have had that balance before the history that is left. */
+              @Override
+              void judge(RunState report) {
+                assertThat(report.findings()).isEmpty();
+                assertThat(report.ending().reasons())
+                    .extracting(Reason::code)
+                    .containsExactly(ReasonCode.UNSETTLED_READ);
+              }
+            });
   }
 
   @Test
@@ -67,11 +75,16 @@ class MadeUpReadsSimulationTest {
       failsWith = "found \\[].*PASS")
   void alsoIfEveryAccountKeepsChanging() {
     Schedules.requireStillHold(
-        seed -> new Lying(seed, Told.IN_A_REPLICAS_SNAPSHOTS, WRONG_BALANCES), 3);
+        seed -> new Lying(seed, Told.IN_A_REPLICAS_SNAPSHOTS, MadeUpReadsSimulationTest::tooHigh),
+        3);
   }
 
   private static void playWithWrongBalances(Told where) {
-    play(where, WRONG_BALANCES);
+    play(where, MadeUpReadsSimulationTest::tooHigh);
+  }
+
+  private static String tooHigh(long key, String value) {
+    return Text.isAccount(key) && key % 2 == 1 ? "" + (Long.parseLong(value) + 77) : value;
   }
 
   @ParameterizedTest
@@ -96,7 +109,7 @@ class MadeUpReadsSimulationTest {
     Schedules.requireAllHold(2, seed -> new Lying(seed, where, lie));
   }
 
-  private static final class Lying extends RunSchedule {
+  private static class Lying extends RunSchedule {
     private final Told where;
     private final Lie lie;
     private boolean lying;
@@ -192,14 +205,6 @@ class MadeUpReadsSimulationTest {
 
     @Override
     void judge(RunState report) {
-      if (where == Told.IN_READS_THAT_MAY_BE_STALE && lie.equals(WRONG_BALANCES)) {
-        // The account may have had that balance before the history that is left.
-        assertThat(report.findings()).isEmpty();
-        assertThat(report.ending().reasons())
-            .extracting(Reason::code)
-            .containsExactly(ReasonCode.UNSETTLED_READ);
-        return;
-      }
       List<String> kinds = report.findings().stream().map(Finding::kind).distinct().toList();
       require(
           kinds.equals(List.of("wrong-read")),
