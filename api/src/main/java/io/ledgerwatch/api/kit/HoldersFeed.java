@@ -1,6 +1,8 @@
 package io.ledgerwatch.api.kit;
 
 import io.ledgerwatch.api.Changes;
+import java.util.List;
+import java.util.function.LongFunction;
 
 /**
  * The changes on whichever shards hold rows. Where a shard gets its first rows or gives up its
@@ -8,22 +10,30 @@ import io.ledgerwatch.api.Changes;
  */
 final class HoldersFeed implements Feed {
   private final Ownership ownership;
+  private final LongFunction<List<Integer>> holders;
   private final Opener opener;
+  private List<Integer> shards;
   private Feed open;
 
-  /** A version whose holders are the shards that are being read. */
+  /** The version through which changes have been given. */
+  private long given;
+
+  /** A version whose holders were the shards that are being read, as far as was known. */
   private long basis;
 
   interface Opener {
-    /** The changes above {@code after} on the shards that hold rows at {@code version}. */
-    Feed open(long version, long after);
+    /** The changes above a version on these shards. */
+    Feed open(List<Integer> shards, long after);
   }
 
-  HoldersFeed(Ownership ownership, Opener opener, long after) {
+  HoldersFeed(Ownership ownership, LongFunction<List<Integer>> holders, Opener opener, long after) {
     this.ownership = ownership;
+    this.holders = holders;
     this.opener = opener;
+    given = after;
     basis = after;
-    open = opener.open(after, after);
+    shards = holders.apply(after);
+    open = opener.open(shards, after);
   }
 
   @Override
@@ -31,17 +41,29 @@ final class HoldersFeed implements Feed {
     Changes read = new Changes(64);
     long reached = open.next(read);
     long whole = reached > basis ? ownership.sameHoldersThrough(basis, reached) : reached;
+    // A move is dated back to when its rows stood still, which this feed may have passed since.
+    if (reached > given && !holders.apply(basis).equals(shards)) {
+      openAt(basis);
+      return given;
+    }
     for (int i = 0; i < read.size() && read.versions().get(i) <= whole; i++) {
       into.add(read, i);
     }
+    given = Math.max(given, whole);
     basis = Math.max(basis, whole);
     if (whole < reached) {
-      basis = whole + 1;
-      Feed next = opener.open(basis, whole);
-      open.close();
-      open = next;
+      openAt(whole + 1);
     }
     return whole;
+  }
+
+  private void openAt(long version) {
+    List<Integer> theirs = holders.apply(version);
+    Feed next = opener.open(theirs, given);
+    open.close();
+    open = next;
+    shards = theirs;
+    basis = version;
   }
 
   @Override

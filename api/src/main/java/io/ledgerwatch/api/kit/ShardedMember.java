@@ -84,8 +84,8 @@ final class ShardedMember implements Member {
   public Feed feed(long after, Feed.Purpose purpose) {
     return new HoldersFeed(
         ownership,
-        (version, start) ->
-            new MergedFeed(holders(version).stream().map(shards::get).toList(), start, purpose),
+        this::holders,
+        (some, start) -> new MergedFeed(some.stream().map(shards::get).toList(), start, purpose),
         after);
   }
 
