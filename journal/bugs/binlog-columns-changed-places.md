@@ -16,4 +16,5 @@ The replay gave up at a swap, and could not begin without the run's first binlog
 - **Fix.** `TableStatement` now reads what a statement does to any table, so `ColumnOrder` follows copies and new names. Without the start, `KeptColumns` goes back from today: columns that no statement has placed or renamed since the rows were there, in today's order. They are fitted to the logged types, and count only if the id and the balance have one place each.
 - **Not chosen.** To assume the starting order wherever the later statements lead from it to today's. A move in the purged file that a later one undoes would fit too, and another column would be judged as the balance.
 - **Tests.** `aMoveAndASwapNeedNoBinlogOfTheRunsStart`, `ColumnOrderTest`, `KeptColumnsTest`. A real run with a purge, a killed auditor, a move and a swap was inconclusive before, and passes on both servers. With one balance changed in the copy it fails.
+- **Three moves that went unseen.** A model tester of the SQL adapters got a false `malformed-row` from each. A copy was altered in another database, whose statements are not read: that was a regression of this fix, and such a table is now unknown. A table's name was in another case under `lower_case_table_names`: the reader now asks for that setting. `PARTITION BY` followed `FIRST` with no comma. `ColumnOrderTest` has the first and the last; the second has only the tester's run.
 - **Still open.** A statement that moves the id or the balance does not say where it was, nor does a `CREATE TABLE` with its own list of columns, as `pt-online-schema-change` writes. Only a reader that knew the order before the purge could tell.

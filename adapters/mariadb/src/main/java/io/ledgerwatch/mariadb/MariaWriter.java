@@ -265,7 +265,9 @@ final class MariaWriter implements AutoCloseable {
         // A cluster that lost everything must take a heartbeat, which is what proves the loss.
         bounds.rollBack(connection);
         requireWritable(connection);
-        new MariaSchema(database).create(connection, OptionalLong.empty(), Map.of());
+        if (database.lacksTable(connection, e)) { // Or it would take a swapped table's name.
+          new MariaSchema(database).create(connection, OptionalLong.empty(), Map.of());
+        }
       }
     }
     bounds.rollBack(connection);

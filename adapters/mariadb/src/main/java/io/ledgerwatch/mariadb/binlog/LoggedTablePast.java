@@ -4,12 +4,15 @@ import io.ledgerwatch.mariadb.binlog.TableChange.Table;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.StartNote;
 import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /**
@@ -63,15 +66,13 @@ record LoggedTablePast(
             .filter(keys -> before.fromTheStart && !keys.isEmpty())
             .map(keys -> Map.of(name(), new ColumnOrder(keys)))
             .orElse(Map.of());
-    return ColumnOrder.after(known, TableStatement.changes(before.statements), name())
-        .map(ColumnOrder::keys);
+    return ColumnOrder.after(known, changes(before.statements), name()).map(ColumnOrder::keys);
   }
 
   @Override
   public Optional<List<Integer>> placesThen(
       List<String> logged, List<Column> now, List<Integer> wanted) {
-    return KeptColumns.of(
-            TableStatement.changes(before().statements), TableStatement.changes(since()), name())
+    return KeptColumns.of(changes(before().statements), changes(since()), name())
         .flatMap(kept -> kept.places(logged, now, wanted));
   }
 
@@ -81,7 +82,24 @@ record LoggedTablePast(
   }
 
   private Table name() {
-    return new Table(database.name(), database.label(table));
+    UnaryOperator<String> spelling = spelling();
+    return new Table(spelling.apply(database.name()), spelling.apply(database.label(table)));
+  }
+
+  private List<TableChange> changes(List<String> statements) {
+    return TableStatement.changes(statements.stream().map(spelling()).toList());
+  }
+
+  /** A server may be set to ignore the case of a table's name. */
+  private UnaryOperator<String> spelling() {
+    String ignores = "SELECT 1 FROM dual WHERE @@lower_case_table_names > 0";
+    return connections.call(on -> Sql.text(on, ignores)).isPresent()
+        ? LoggedTablePast::lower
+        : UnaryOperator.identity();
+  }
+
+  private static String lower(String text) {
+    return text.toLowerCase(Locale.ROOT);
   }
 
   private Before before() {
@@ -137,7 +155,7 @@ record LoggedTablePast(
           .filter(event -> event.start() < to && event.type().equals("Query"))
           .map(BinlogEvent::info)
           .filter(ALTERATION.asPredicate())
-          .filter(statement -> statement.contains(database.name()))
+          .filter(statement -> lower(statement).contains(lower(database.name())))
           .forEach(found::add);
       next = events.size() < EVENTS_PER_QUERY ? to : events.get(events.size() - 1).end();
     }

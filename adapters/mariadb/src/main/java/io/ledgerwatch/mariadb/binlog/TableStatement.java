@@ -37,6 +37,9 @@ final class TableStatement {
           "(?i)(INDEX|KEY|UNIQUE|PRIMARY|FOREIGN|FULLTEXT|SPATIAL|CONSTRAINT|CHECK|PARTITION"
               + "|SYSTEM VERSIONING|PERIOD (FOR|IF))\\b");
 
+  private static final Pattern PARTITIONING =
+      Pattern.compile("(?i)PARTITION BY|REMOVE PARTITIONING");
+
   private TableStatement() {}
 
   /** What they do, in order. */
@@ -55,7 +58,7 @@ final class TableStatement {
     Table table = tableName(words, current);
     String verb = String.join(" ", opening);
     if (verb.matches("ALTER( ONLINE)?( IGNORE)?")) {
-      return altered(table, clauses(words), current);
+      return altered(table, clauses(withoutPartitioning(words)), current);
     }
     if (!conditional && verb.matches("CREATE( OR REPLACE)?")) {
       return created(table, words, current);
@@ -77,7 +80,7 @@ final class TableStatement {
   private static List<TableChange> created(Table table, Deque<String> words, String current) {
     boolean bracket = take(words, "(");
     if (take(words, "LIKE")) {
-      return List.of(new Replaced(table, tableName(words, current)));
+      return List.of(replaced(table, tableName(words, current)));
     }
     if (!bracket || words.stream().anyMatch("SELECT"::equalsIgnoreCase)) {
       return List.of(new Replaced(table, null));
@@ -95,7 +98,7 @@ final class TableStatement {
     for (Deque<String> pair : clauses(words)) {
       Table old = changes.isEmpty() ? first : tableName(pair, current);
       takeWait(pair);
-      changes.add(new Replaced(newName(pair, current), old));
+      changes.add(replaced(newName(pair, current), old));
     }
     return changes;
   }
@@ -114,7 +117,7 @@ final class TableStatement {
         continue;
       }
       if (!take(clause, "COLUMN") && verb.equals("RENAME")) {
-        changes.add(new Replaced(newName(clause, current), table));
+        changes.add(replaced(newName(clause, current), table));
         continue;
       }
       boolean conditional = takeCondition(clause);
@@ -143,6 +146,24 @@ final class TableStatement {
     }
     changes.add(0, new Altered(table, dropped, redefined, placed, versioning));
     return changes;
+  }
+
+  /** Only the statements that name the run's database are read, so other tables are unknown. */
+  private static Replaced replaced(Table table, Table by) {
+    return new Replaced(table, by.database().equals(table.database()) ? by : null);
+  }
+
+  /** A change of partitions follows the last clause with no comma, and moves no column. */
+  private static Deque<String> withoutPartitioning(Deque<String> words) {
+    Deque<String> before = new ArrayDeque<>();
+    for (String word : words) {
+      if (PARTITIONING.matcher(before.peekLast() + " " + word).matches()) {
+        before.removeLast();
+        break;
+      }
+      before.add(word);
+    }
+    return before;
   }
 
   private static boolean isAboutNoColumn(Deque<String> clause) {

@@ -9,8 +9,6 @@ import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -122,8 +120,8 @@ public record Database(Product product, String name, LedgerNames columns) implem
   }
 
   /**
-   * A swap by two renames leaves no table of accounts for a moment, which is an outage and no loss.
-   * So that table alone counts as gone only if it stays away.
+   * A swap by two renames leaves one table missing for a moment, which is an outage and no loss. So
+   * a single table counts as gone only if it stays away.
    */
   @Override
   public boolean lacksTable(Connection connection, SQLException failure) throws SQLException {
@@ -131,13 +129,12 @@ public record Database(Product product, String name, LedgerNames columns) implem
       return false;
     }
     long start = System.nanoTime();
-    List<SqlTable> missing = missingTables(connection);
-    while (missing.equals(List.of(SqlTable.ACCOUNT))
-        && System.nanoTime() - start < LONGEST_SWAP.toNanos()) {
+    int missing = missingTables(connection);
+    while (missing == 1 && System.nanoTime() - start < LONGEST_SWAP.toNanos()) {
       LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
       missing = missingTables(connection);
     }
-    return !missing.isEmpty();
+    return missing > 0;
   }
 
   /** Whether a statement failed for a table that was not there at that moment. */
@@ -145,8 +142,8 @@ public record Database(Product product, String name, LedgerNames columns) implem
     return failure.getErrorCode() == NO_DATABASE || failure.getErrorCode() == NO_TABLE;
   }
 
-  private List<SqlTable> missingTables(Connection connection) throws SQLException {
-    List<SqlTable> missing = new ArrayList<>();
+  private int missingTables(Connection connection) throws SQLException {
+    int missing = 0;
     for (SqlTable table : SqlTable.values()) {
       try {
         Sql.execute(connection, "SELECT 1 FROM " + name(table) + " LIMIT 0");
@@ -154,7 +151,7 @@ public record Database(Product product, String name, LedgerNames columns) implem
         if (!namesNoTable(e)) {
           throw e;
         }
-        missing.add(table);
+        missing++;
       }
     }
     return missing;

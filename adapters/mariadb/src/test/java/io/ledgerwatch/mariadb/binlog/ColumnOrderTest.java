@@ -33,6 +33,8 @@ class ColumnOrderTest {
           RENAME TABLE bank.other TO bank.gone, bank.next TO bank.t                    |
           use `bank`; ALTER TABLE next RENAME t                                        |
           CREATE OR REPLACE TABLE bank.t (b int, `key` int, KEY (b)) COMMENT 'x', a=1  | b key
+          ALTER TABLE bank.t MODIFY c int FIRST PARTITION BY HASH(a) PARTITIONS 2      | c a b
+          ALTER TABLE bank.t MODIFY a int AFTER b REMOVE PARTITIONING                  | b a c
           CREATE TABLE IF NOT EXISTS bank.t (b int)                                    |
           CREATE OR REPLACE TABLE bank.t (b int) SELECT 1 AS a                         |
           SET STATEMENT a = 1 FOR ALTER TABLE bank.t DROP a                            |
@@ -47,6 +49,15 @@ class ColumnOrderTest {
     assertThat(after("CREATE TABLE bank.next LIKE bank.t", SWAP))
         .as("the order after the swap")
         .contains(order("a b c"));
+  }
+
+  @Test
+  void oneFromAnotherDatabaseMayHaveBeenAlteredUnseen() {
+    assertThat(
+            after(
+                "CREATE TABLE scratch.next LIKE bank.t",
+                "RENAME TABLE bank.t TO bank.gone, scratch.next TO bank.t"))
+        .isEmpty();
   }
 
   @Test

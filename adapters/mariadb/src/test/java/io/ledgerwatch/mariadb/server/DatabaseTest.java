@@ -50,8 +50,8 @@ class DatabaseTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"account, 1, false", "account, 1000000, true", "receipt, 1, true"})
-  void accountsAreGoneOnlyIfTheirTableStaysAway(String table, int looksAway, boolean gone)
+  @CsvSource({"account, 1, false", "account, 1000000, true", "receipt, 1, false", "bank, 3, true"})
+  void oneTableIsGoneOnlyIfItStaysAway(String table, int looksAway, boolean gone)
       throws SQLException {
     SQLException noTable = new SQLException("no such table", "42S02", 1146);
     AtomicInteger looks = new AtomicInteger();
