@@ -23,4 +23,4 @@ These options were weighed by reading. The last was built.
 | How does a saved binlog get positions? | By counting on from a heartbeat that a live member has too. | The head of a file does not list what its member got with a clone. |
 | What if the log goes away, or is slow? | Places are kept between looks, and a reading that outlasts one look serves the next. | A manager rewinds within seconds, and the exact count comes only at the close. |
 
-Galera and MySQL's groups are not read in this way. Their positions do not follow the order of one member's binlog.
+Galera and MySQL's groups are not read in this way. Their positions do not follow the order of one member's binlog. That is still open: `GaleraNeighboursIT.aCommitIsFoundInTheLogsThatNameLostOnes` shows it.

@@ -14,8 +14,12 @@ With some 20 origins the note did not fit, and was left out. It now keeps the so
 
 **Still open.** A dump leaves no record, so a process that starts after both the dump and the declaration counts the declared GTIDs. `StartingCommitsTest.soDoesANewProcess` shows it.
 
+In six real runs with a killed auditor, five passed, as the audit finds its heartbeats again under a new history token. One, in which a restarted auditor read beside two that had seen the member before, was `unexplained`. None was accused.
+
 | considered for that | why not |
 |---|---|
 | count only the members' origins | a wiped member gets a new one, and an errant GTID has a member's |
 | ask the other members what they logged | the positions would depend on who answers |
+| forget the earlier look, so that all processes agree | every declaration would then renumber commits under reads that are in flight, with no restart |
+| count each such GTID so heavily that the two numberings cannot meet | positions would overflow, or fall by as much at the next clone |
 | let an auditor write what it saw into the store | not built; it would also mend [a reset whose first file is purged](mariadb-reset-was-a-loss.md) |

@@ -11,6 +11,8 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.testing.KnownIssue;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -87,6 +89,25 @@ class BlockingStoreTest {
                 .values()
                 .get(3))
         .isEqualTo(stray.getBytes(UTF_8));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "reads that wait for one shard take every thread, so the others seem to be out too",
+      failsWith = "a row of a shard that is up")
+  void readsOfAShardThatIsDownHoldUpNoOthers() {
+    memory.silent = List.of(Keys.name(1));
+    try (BlockingStore wide = new BlockingStore(List.of(memory), memory, 32)) {
+      for (int i = 0; i < 16; i++) {
+        var unused = wide.readLatest(new long[] {1});
+      }
+
+      assertThat(wide.readLatest(new long[] {2}))
+          .as("a row of a shard that is up")
+          .succeedsWithin(Duration.ofSeconds(2));
+    } finally {
+      memory.answering.countDown();
+    }
   }
 
   @Test

@@ -21,6 +21,10 @@ final class MemoryStore implements Member, Writer {
   final AtomicInteger feeds = new AtomicInteger();
   final AtomicInteger sent = new AtomicInteger();
   final CountDownLatch answering = new CountDownLatch(1);
+
+  /** Rows whose latest reads wait for {@link #answering}, as commits do. */
+  volatile List<String> silent = List.of();
+
   volatile long newest = Long.MAX_VALUE;
   volatile long fedThrough = Long.MAX_VALUE;
 
@@ -83,18 +87,25 @@ final class MemoryStore implements Member, Writer {
 
   @Override
   public void readLatest(List<String> names, LatestRows into) {
+    if (names.stream().anyMatch(silent::contains)) {
+      awaitAnswering();
+    }
     names.forEach(name -> into.add(rows.get(name), 0, 0));
   }
 
   @Override
   public void commit(Transactions batch, int transaction, Commits into) {
     sent.incrementAndGet();
+    awaitAnswering();
+    throw new IllegalStateException("the connection broke");
+  }
+
+  private void awaitAnswering() {
     try {
       answering.await();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    throw new IllegalStateException("the connection broke");
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.ledgerwatch.api.Changes;
@@ -28,6 +29,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -240,6 +244,44 @@ class GaleraNeighboursIT {
         () ->
             assertThatThrownBy(() -> history("primary", end))
                 .hasMessageContaining("commit " + (end - 1) + ", which is logged as a statement"));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "with no second node, nothing shows that a statement left the run's tables alone",
+      failsWith = "why the history is not given.*logged as a statement")
+  void aStatementOnAnotherTableIsPassedOverOnASingleNode() throws Exception {
+    sql(
+        "CREATE TABLE orders (id int PRIMARY KEY); SET binlog_format = STATEMENT; INSERT INTO orders VALUES (1)");
+    long end = beat();
+    store.close();
+    store = adapter.open(settings.at(settings.endpoints().subList(0, 1)));
+    AtomicReference<String> refusal = new AtomicReference<>();
+    patiently(
+        () -> {
+          refusal.set(Objects.toString(catchThrowable(() -> history("primary", end)), ""));
+          assertThat(refusal.get()).matches("|.*logged as a statement.*");
+        });
+
+    assertThat(refusal.get()).as("why the history is not given").isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "no node's binlog is searched for a commit that the cluster may have lost",
+      failsWith = "the rows that some node logged")
+  void aCommitIsFoundInTheLogsThatNameLostOnes() throws Exception {
+    sql(EDIT.formatted(5));
+    beat();
+    List<Long> keys = new CopyOnWriteArrayList<>();
+
+    store
+        .abandonedLogs()
+        .orElseThrow()
+        .changes(ACCOUNTS, start, page -> Arrays.stream(page.keys().toArray()).forEach(keys::add))
+        .join();
+
+    assertThat(keys).as("the rows that some node logged").contains(3L);
   }
 
   @Test
