@@ -244,11 +244,43 @@ final class DoubtAudit {
     KeyRange account = KeyRange.single(one.doubt.read().key());
     return auditors
         .captured(pieces, account)
-        .thenApply(
-            history ->
-                holds(history.changesIn(account), one.doubt.read())
-                    ? () -> clear(one)
-                    : () -> one.state = State.WRONG);
+        .thenApply(history -> holds(history.changesIn(account), one.doubt.read()))
+        .thenCompose(
+            held ->
+                held || !one.doubt.unprovable()
+                    ? CompletableFuture.completedFuture(held)
+                    : heldEarlier(one, before))
+        .thenApply(held -> held ? () -> clear(one) : () -> one.state = State.WRONG);
+  }
+
+  /**
+   * A balance that may be stale can be older than the heartbeat beside it, as from a cache. So all
+   * that the copy still has is read, or else what the pin keeps.
+   */
+  private CompletableFuture<Boolean> heldEarlier(Case one, long before) {
+    return auditors
+        .state(one.copy())
+        .thenCompose(state -> heldBetween(one, state.historyStart(), before))
+        .thenCompose(
+            held ->
+                held
+                    ? CompletableFuture.completedFuture(true)
+                    : heldBetween(one, keptAfter(one.copy()), before));
+  }
+
+  private CompletableFuture<Boolean> heldBetween(Case one, long after, long through) {
+    if (after >= through) {
+      return CompletableFuture.completedFuture(false);
+    }
+    KeyRange account = KeyRange.single(one.doubt.read().key());
+    return auditors
+        .read(Piece.history(one.copy(), account, after, through))
+        .thenApply(history -> holds(history.changesIn(account), one.doubt.read()))
+        .exceptionallyCompose(
+            failure ->
+                CopyReader.isCollected(failure)
+                    ? CompletableFuture.completedFuture(false)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /**

@@ -5,6 +5,8 @@ import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Values;
+import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.WrongReads;
@@ -48,6 +50,7 @@ final class FreshBalances {
   private final CopyCalls member;
   private final List<String> members;
   private final SuspicionBook book;
+  private final Bank bank;
   private final Intents intents;
   private final long ownGapNanos;
   private final boolean promised;
@@ -59,7 +62,8 @@ final class FreshBalances {
     this.book = book;
     member = new CopyCalls(store, store.copies().get(0));
     members = store.copies().stream().filter(copy -> !store.kind(copy).downstream()).toList();
-    intents = new Intents(spec.bank());
+    bank = spec.bank();
+    intents = new Intents(bank);
     ownGapNanos = GAP_NANOS * spec.workerNodes().size();
     promised = store.promises().contains(Promise.FRESH_READS);
     dueAt = loop.nanoTime();
@@ -128,6 +132,9 @@ final class FreshBalances {
         new SuspicionBook.Moment(Math.min(age, before.verified()), before.tails());
     IntStream.range(1, held.size())
         .filter(row -> !fresh.same(row, held.values(), row))
+        .filter(
+            row ->
+                promised || Decimal.read(fresh, row) != bank.openingBalance(held.keys().get(row)))
         .mapToObj(
             row ->
                 new Row(

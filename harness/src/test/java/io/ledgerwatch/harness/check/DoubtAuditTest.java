@@ -30,6 +30,7 @@ import io.ledgerwatch.harness.reads.Suspicion;
 import io.ledgerwatch.harness.reads.Suspicions;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
@@ -41,6 +42,8 @@ class DoubtAuditTest {
   private static final long SLOT = Streams.slotKey(Streams.id(0, 1), 0, 8);
 
   private final Changes history = new Changes(4);
+  private final Changes earlier = new Changes(4);
+  private boolean mayBeStale;
   private Heartbeat shown = new Heartbeat(2, 2, 2);
   private CopyState state = CopyState.UNKNOWN;
 
@@ -90,6 +93,30 @@ class DoubtAuditTest {
         .matches(one -> one.stage() instanceof Question.UnlessRestarted);
   }
 
+  @Test
+  void aBalanceThatMayBeStaleIsLookedForInAllHistoryThatTheCopyHas() {
+    mayBeStale = true;
+    assertThat(open()).singleElement().matches(one -> one.stage() instanceof ReadDoubt);
+
+    earlier.add(1, 1, "997".getBytes(US_ASCII), "998".getBytes(US_ASCII));
+    assertThat(open()).as("a balance from a cache").isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "nobody keeps an account's balances from before the store's history",
+      failsWith = "a balance from a cache")
+  void itMayBeOlderStill() {
+    mayBeStale = true;
+
+    assertThat(open()).as("a balance from a cache").isEmpty();
+  }
+
+  private static ReadDoubt ofAStaleRead(Heartbeat shown) {
+    WrongReads.Row row = new WrongReads.Row(WrongReads.How.NOT_IN_HISTORY, 1, 0, "997", "998");
+    return new ReadDoubt(WrongReads.one("a", row), shown, shown, null, true, true, null);
+  }
+
   private boolean isFiled() {
     List<Suspicion> open = open();
     assertThat(open).allMatch(one -> one.stage() instanceof Suspicion.Proven);
@@ -114,7 +141,11 @@ class DoubtAuditTest {
             CompletableFuture.failedFuture(
                 new StoreException(StoreException.Kind.UNAVAILABLE, "away")))
         .thenReturn(completedFuture(new Capture(List.of(), List.of(history))));
+    when(auditors.state("a")).thenReturn(completedFuture(CopyState.UNKNOWN));
+    when(auditors.read(any()))
+        .thenReturn(completedFuture(new Capture(List.of(), List.of(earlier))));
     Window start = new Window(new Heartbeat(1, 1, 1), 0, 1, true);
+    start.positions.put("a", 1L);
     Window end = new Window(new Heartbeat(2, 2, 2), 0, 2, true);
     end.histories.put(
         "a", new TalliedRead(List.of(Piece.history("a", KeyRange.ALL, 2, 9)), PieceTally.ZERO));
@@ -127,8 +158,11 @@ class DoubtAuditTest {
     WrongReads reads = new WrongReads("a", 1, 0, List.of(row));
     ReadDoubt doubt =
         new ReadDoubt(reads, end.heartbeat, shown, new ReadDoubt.Slot(SLOT, 1), false).in(state);
-    keeper.learn(Facts.of(Suspicions.NONE.with(new Suspicion("worker", 1, "a", 0, doubt))));
-    node.every(Duration.ofMillis(100), () -> doubts.advance(copy -> 2));
+    keeper.learn(
+        Facts.of(
+            Suspicions.NONE.with(
+                new Suspicion("worker", 1, "a", 0, mayBeStale ? ofAStaleRead(shown) : doubt))));
+    node.every(Duration.ofMillis(100), () -> doubts.advance(copy -> mayBeStale ? 4 : 2));
     world.run(Duration.ofSeconds(2));
     return keeper.facts().part(Suspicions.NONE).open();
   }
