@@ -6,7 +6,6 @@ import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.api.kit.Retry;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -40,21 +39,23 @@ final class HiddenMembers {
     return with(all(shard, settings, routers), shard, settings);
   }
 
-  /**
-   * Refuses a shard with a hidden member that the run cannot audit.
-   *
-   * @return a warning for each one that the plan leaves out
-   */
-  static List<String> requireAudited(
-      ShardLayout.Shard shard, StoreSettings settings, Client routers) {
-    List<String> warnings = new ArrayList<>();
+  /** Also names those of no shard yet, since a shard may be added with them. */
+  static List<String> warnings(StoreSettings settings) {
+    return MongoOptions.of(settings).unaudited().stream()
+        .map("any hidden member at %s is not audited, as store.options.unaudited says"::formatted)
+        .toList();
+  }
+
+  /** Refuses a shard with a hidden member that the run cannot audit. */
+  static void requireAudited(ShardLayout.Shard shard, StoreSettings settings, Client routers) {
     for (Unlisted member :
         Retry.until(TO_ANSWER, MongoAdapter.FAILURE, () -> all(shard, settings, routers))) {
       String who = "the hidden member %s of the shard %s".formatted(member.address, shard.name());
       String otherwise = "add its address to store.options.unaudited to run without it";
       if (MongoOptions.of(settings).unaudited().contains(member.address)) {
-        warnings.add(who + " is not audited, as store.options.unaudited says");
-      } else if (member.delayed) {
+        continue;
+      }
+      if (member.delayed) {
         throw new IllegalArgumentException(
             "%s is delayed, so it would not have the run's commits in time; %s"
                 .formatted(who, otherwise));
@@ -69,7 +70,6 @@ final class HiddenMembers {
         }
       }
     }
-    return warnings;
   }
 
   private static ShardLayout.Shard with(

@@ -92,9 +92,8 @@ final class ShardedCluster implements Sharding {
           ChunkMap.read(routers, Client.readConcern("snapshot"));
           tick(routers);
         });
-    return shards.stream()
-        .flatMap(shard -> HiddenMembers.requireAudited(shard, settings, routers).stream())
-        .toList();
+    shards.forEach(shard -> HiddenMembers.requireAudited(shard, settings, routers));
+    return HiddenMembers.warnings(settings);
   }
 
   /**

@@ -53,7 +53,8 @@ class TwoServersIT {
       ShardLayout layout = new ShardLayout(List.of(whole), List.of());
       assertThat(IntStream.range(0, layout.copies()).mapToObj(layout::copy))
           .containsExactly(shard.members(), List.of(address));
-      assertThat(HiddenMembers.requireAudited(whole, primary.settings, primary.client)).isEmpty();
+      HiddenMembers.requireAudited(whole, primary.settings, primary.client);
+      assertThat(HiddenMembers.warnings(primary.settings)).isEmpty();
 
       hide(primary, address, 3600);
       expectRefusalUnlessLeftOut(primary, shard, address, "is delayed");
@@ -86,10 +87,11 @@ class TwoServersIT {
         new StoreSettings(
             primary.settings.endpoints(), "test/", false, Map.of("unaudited", "a:1, " + hidden));
     assertThat(HiddenMembers.addTo(shard, without)).isEqualTo(shard);
-    assertThat(HiddenMembers.requireAudited(shard, without, primary.client))
-        .singleElement()
-        .asString()
-        .contains(hidden, "is not audited");
+    HiddenMembers.requireAudited(shard, without, primary.client);
+    assertThat(HiddenMembers.warnings(without))
+        .satisfiesExactly(
+            ofNoShardYet -> assertThat(ofNoShardYet).contains("a:1 is not audited"),
+            own -> assertThat(own).contains(hidden + " is not audited"));
   }
 
   /** Gives the set a hidden member, and returns the shard as its routers would list it. */
