@@ -66,7 +66,7 @@ class MendedPastSimulationTest {
   @Test
   @KnownIssue(
       value = "the audit has no tally of one area, so only another member's list can judge it",
-      failsWith = "the past has changed")
+      failsWith = "the past has changed.*PASS")
   void norIfTheOtherCopiesDidToo() {
     Schedules.requireAllHold(1, seed -> new MendedPast(seed, false, Setup.ONE_READER_OF_ALL));
   }

@@ -34,7 +34,7 @@ class RebuiltMemberSimulationTest {
   @Test
   @KnownIssue(
       value = "rows alone are searched for what a member skipped in a gap",
-      failsWith = "the first skipped commit is not named")
+      failsWith = "the first skipped commit is not named.*FAIL")
   void soIsTheFirstOfSeveralIfTheMemberGoesOn() {
     Schedules.requireStillHold(
         Schedules.where(GoesOn::new, one -> one.modes.equals(Set.of(Mode.NO_OLD_READS))), 1, 2);

@@ -45,7 +45,7 @@ class KeptColumnsTest {
   @Test
   @KnownIssue(
       value = "a table that was written out anew does not say which order the old one had",
-      failsWith = "the places before the swap")
+      failsWith = "the places before the swap.*but was empty")
   void soTheyAreBeforeASwapWithATableThatWasWrittenOut() {
     assertThat(
             places(

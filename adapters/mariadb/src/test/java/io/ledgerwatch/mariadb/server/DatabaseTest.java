@@ -3,6 +3,7 @@ package io.ledgerwatch.mariadb.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ledgerwatch.testing.KnownIssue;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
@@ -53,6 +54,19 @@ class DatabaseTest {
   @CsvSource({"account, 1, false", "account, 1000000, true", "receipt, 1, false", "bank, 3, true"})
   void oneTableIsGoneOnlyIfItStaysAway(String table, int looksAway, boolean gone)
       throws SQLException {
+    assertThat(countsAsGone(table, looksAway)).isEqualTo(gone);
+  }
+
+  /** These looks take three seconds or more. */
+  @Test
+  @KnownIssue(
+      value = "a table that is away for over a second is taken for an empty one",
+      failsWith = "gone, though it comes back.*to be false but was true")
+  void norIsOneWhoseSecondRenameComesLate() throws SQLException {
+    assertThat(countsAsGone("account", 150)).as("gone, though it comes back").isFalse();
+  }
+
+  private boolean countsAsGone(String table, int looksAway) throws SQLException {
     SQLException noTable = new SQLException("no such table", "42S02", 1146);
     AtomicInteger looks = new AtomicInteger();
     InvocationHandler statement =
@@ -68,7 +82,7 @@ class DatabaseTest {
     Connection server =
         fake(Connection.class, (self, method, arguments) -> fake(Statement.class, statement));
 
-    assertThat(new Database(Product.MARIADB, "bank").lacksTable(server, noTable)).isEqualTo(gone);
+    return new Database(Product.MARIADB, "bank").lacksTable(server, noTable);
   }
 
   /** Answers each query with the next of these: whether the tables are as at the last one. */
