@@ -18,6 +18,7 @@ import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
+import io.ledgerwatch.testing.KnownIssue;
 import io.ledgerwatch.testing.Postgresql18;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -165,6 +166,33 @@ class Release18Test {
                 }
                 return publication.exists(subscriber);
               });
+    } finally {
+      ADAPTER.releaseFollower(settings);
+    }
+  }
+
+  /** A backup from before any run has no heartbeat's row, so only new receipts arrive. */
+  @Test
+  @KnownIssue(
+      value = "only markers that change show a follower that the run goes on",
+      failsWith = "a new publication].*to be true but was false")
+  void soDoesOneThatHasLostItsMarkersToo() throws Exception {
+    StoreSettings settings = followerWith("int4");
+    ADAPTER.claimFollower(settings);
+    try (Bank follower = new Bank(ADAPTER.openFollower(settings))) {
+      long start = follower.newest("primary");
+      Publication publication = new Publication(SharedServer.runName(settings));
+      publication.drop(subscriber);
+      new Slot(publication.name()).drop(subscriber);
+      soon().until(() -> refusal(follower, start).contains("or its heartbeats to arrive"));
+
+      Future<String> read = CompletableFuture.supplyAsync(() -> refusal(follower, start));
+      for (int slot = 0; !read.isDone(); slot++) {
+        Sql.execute(subscriber, "INSERT INTO int4.receipt VALUES (" + slot + ", '1 1 2 5')");
+        Sql.execute(subscriber, "SELECT pg_sleep(0.05)");
+      }
+
+      assertThat(publication.exists(subscriber)).as("a new publication").isTrue();
     } finally {
       ADAPTER.releaseFollower(settings);
     }
