@@ -52,8 +52,7 @@ final class Lending {
   /** A borrower's own slots show what it lacks, if the members agree on that commit. */
   private static boolean isSkippedByItself(
       Setting setting, Map.Entry<Anomaly, Filing> entry, List<Map.Entry<Anomaly, Filing>> all) {
-    return setting.listsCommits()
-        && entry.getKey().kind() == Kind.MISSING_COMMIT
+    return entry.getKey().kind() == Kind.MISSING_COMMIT
         && entry.getValue().exhibit() instanceof Exhibit.Placement
         && hasAnotherMember(setting, entry.getKey().examined())
         && all.stream()

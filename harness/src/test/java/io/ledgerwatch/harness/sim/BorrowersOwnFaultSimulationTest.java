@@ -10,6 +10,8 @@ import io.ledgerwatch.harness.sim.store.Plant;
 import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A member drops a leg. Just after, a follower that borrows its history skips a commit. */
@@ -25,31 +27,63 @@ class BorrowersOwnFaultSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "with no history, a borrower is not examined once its lender is wrong",
-      failsWith = "only \\[primary] blamed.*unexamined \\[[^\\]]*follower]")
   void andIfTheStoreHasNoHistory() {
-    Schedules.requireAllHold(
-        1,
-        Schedules.where(
-            seed -> new TwoFaults(-seed, "primary"),
-            one -> one.modes.equals(Set.of(Mode.DOWNSTREAM, Mode.BORROWED, Mode.NO_HISTORY))));
+    Schedules.requireAllHold(2, withNoHistory(Bug.SKIPPED_ENTRY));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "with no history, a borrower's rows are not examined once its lender is wrong",
+      failsWith = "only \\[primary] blamed.*unexamined \\[[^\\]]*follower]")
+  void soIsARowThatRotsThere() {
+    Schedules.requireAllHold(2, withNoHistory(Bug.BIT_ROT));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "with no history, what the lender gives wrongly can be laid to its borrower",
+      failsWith = "an entry for no bug(?s:.*)-follower: commit null")
+  void aSoundBorrowerIsNotBlamedForItsLendersWrongRow() {
+    Schedules.requireStillHold(
+        Schedules.withModes(seed -> new LendersFault(-seed), Mode.NO_HISTORY), 63, 101, 114);
+  }
+
+  private static LongFunction<Schedule> withNoHistory(Bug second) {
+    return Schedules.where(
+        seed -> new TwoFaults(-seed, "primary", second),
+        one -> one.modes.equals(Set.of(Mode.DOWNSTREAM, Mode.BORROWED, Mode.NO_HISTORY)));
   }
 
   private static void play(String member) {
     Schedules.requireAllHold(
         2,
         Schedules.where(
-            seed -> new TwoFaults(-seed, member),
+            seed -> new TwoFaults(-seed, member, Bug.SKIPPED_ENTRY),
             one -> one.modes.equals(Set.of(Mode.DOWNSTREAM, Mode.BORROWED))));
+  }
+
+  private static final class LendersFault extends BugSchedule {
+    LendersFault(long seed) {
+      super(seed);
+    }
+
+    @Override
+    void plan() {
+      List<Bug> ofOneCopy =
+          Stream.of(Bug.values()).filter(bug -> bug.place() != Bug.Place.STORE).toList();
+      Plant plant = draw(ofOneCopy, List.of("primary"), world.chance(0.5) ? 50 : 1);
+      underLoad(300, 6000, () -> arm(plant));
+    }
   }
 
   private static final class TwoFaults extends BugSchedule {
     private final String member;
+    private final Bug second;
 
-    TwoFaults(long seed, String member) {
+    TwoFaults(long seed, String member, Bug second) {
       super(seed, drawn -> Specs.of(new Bank(1, 400, 400_000, 0, 5), 2, 40, 2, 1, 2));
       this.member = member;
+      this.second = second;
       troubled = false;
       reading = false;
     }
@@ -61,15 +95,15 @@ class BorrowersOwnFaultSimulationTest {
           2000,
           () -> {
             arm(new Plant(Bug.TORN_REPLICATION, member, 1));
-            skipAfterTheFirstStrike();
+            armAfterTheFirstStrike();
           });
     }
 
-    private void skipAfterTheFirstStrike() {
+    private void armAfterTheFirstStrike() {
       if (plants.get(0).hasStruck()) {
-        arm(new Plant(Bug.SKIPPED_ENTRY, "follower", 1));
+        arm(new Plant(second, "follower", 1));
       } else {
-        world.after(World.MILLISECOND, this::skipAfterTheFirstStrike);
+        world.after(World.MILLISECOND, this::armAfterTheFirstStrike);
       }
     }
 

@@ -1,0 +1,9 @@
+# With no history, a sound borrower is blamed with its lender
+
+**Open.** A model developer planted one bug on the first member of a store with no history, beside a borrower. In 3 of 150 seeds the entry blamed the borrower.
+
+**Cause.** In two, a transfer read the lender's wrong balance and wrote it to the other members. Their steps then count as the same damage, so the lender is not wrong alone, and what the borrower shows through its history is kept. In the third, the lender left a row out of a scan from which the borrower's snapshot was rolled back, and only the borrower had a `wrong-read`.
+
+No fix was built. Leaving the other members' steps out of that comparison looked likely to take the borrower out of an entry for a table that is swapped on every copy, which shows in the same way.
+
+**Test.** One in `BorrowersOwnFaultSimulationTest`, which is expected to fail.
