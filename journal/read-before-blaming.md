@@ -17,7 +17,7 @@ Three wrong answers had one cause. The judge took "this copy's history lacks a w
 | Read the rows on that copy, at that position | Chosen. One reading answers both cases, and it is evidence that replays. |
 
 A leg whose row cannot be read names no commit until a snapshot has ruled out damage. A follower alone does not accuse a member whose slot cannot be read.
-A borrower is not read, as its past rows are worked out from the lender's, so the finding of its skipped commit has no balance for it.
+A borrower is not read, as its past rows are worked out from the lender's, so the finding of its skipped commit has no balance for it. It has the right balances and the members'. No observer could know the borrower's: it has neither history nor old reads, and its next transfer writes over the row.
 The reading delays such a finding by one read: up to three heartbeats on a copy with no old reads. A sound run makes none.
 
 The next real run of the dump still had a wrong first entry. A read had met a slot that the dump set back, and named the commit that it lacked. A stale slot on a copy that is damaged at rest now joins that entry.
