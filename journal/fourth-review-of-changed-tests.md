@@ -59,4 +59,4 @@ Each test that the README names exists and has a mark, and each class with a mar
 | a known issue | a shard's loss as a lower bound, two rewrites around a promotion |
 | nobody could know or act | an unlogged write that is undone, a receipt like an earlier run's, lost unread or never applied, a member that goes back and takes no write, a failed query of your own, faults after every process is killed |
 
-[The first review](review-of-changed-tests.md) judges every test that was loosened before 0.4.0. It left `LossSchedule` and `FleetSchedule` looser. The next two found the first mended, and the second but for the first 3 s of the trouble, which are still not weighed.
+[The first review](review-of-changed-tests.md) judges every test that was loosened before 0.4.0. It left `LossSchedule` and `FleetSchedule` looser. The next two found the first mended, and the second but for the first 3 s of the trouble. It now weighs the whole trouble too, as it first did. The busiest node took 21% of its core, where 70% is allowed.

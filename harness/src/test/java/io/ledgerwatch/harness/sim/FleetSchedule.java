@@ -72,6 +72,7 @@ final class FleetSchedule extends RunSchedule {
   private final Map<String, SimLauncher> launchers = new HashMap<>();
   private FleetLoad load;
   private FleetLoad loadInTrouble;
+  private final Map<String, Long> busyAtFirst = new HashMap<>();
   private String lastLeader;
   private long countedFrom;
   private long troubleAt;
@@ -265,6 +266,7 @@ final class FleetSchedule extends RunSchedule {
       List<String> third = List.copyOf(drawn.subList(0, nodes.size() / 3));
       away.addAll(third);
       third.forEach(node -> harm(node, true));
+      nodes.forEach(node -> world.machine(node).reset());
       world.after(DEEDS_SPREAD_NANOS, this::weighTrouble);
       world.after(plant == null ? 12 * SECOND : 40 * SECOND, this::mend);
     }
@@ -278,6 +280,7 @@ final class FleetSchedule extends RunSchedule {
 
   /** By now most launchers have told what they did. A fleet that is swamped is slow to simulate. */
   private void weighTrouble() {
+    nodes.forEach(node -> busyAtFirst.put(node, world.machine(node).busyNanos()));
     nodes.forEach(node -> world.machine(node).reset());
     world.after(WEIGHED_NANOS, () -> requireNoneSwamped(WEIGHED_NANOS));
   }
@@ -299,11 +302,24 @@ final class FleetSchedule extends RunSchedule {
                     state(lastLeader)));
   }
 
+  /** The whole trouble counts too, with the rush at its start. */
+  private void requireNoneSwampedOverAll(long nanos) {
+    for (String node : nodes) {
+      double busy = busyAtFirst.getOrDefault(node, 0L) + world.machine(node).busyNanos();
+      require(
+          busy / nanos < MOST_BUSY,
+          Invariant.SETTLES,
+          "%s is %.0f%% busy over the whole trouble".formatted(node, 100 * busy / nanos),
+          state(lastLeader));
+    }
+  }
+
   /** A bug must be named without them, but a pass needs every log group. */
   private void mend() {
     if (!away.isEmpty()) {
       note("mended");
       requireNoneSwamped(world.nowNanos() - troubleAt - DEEDS_SPREAD_NANOS);
+      requireNoneSwampedOverAll(world.nowNanos() - troubleAt);
       nodes.stream().filter(away::contains).forEach(node -> harm(node, false));
       away.clear();
       mended = true;
