@@ -6,4 +6,6 @@
 
 **Fix.** A heartbeat with no floor that follows another run's takes nothing back. Passing over every change of run would also have excused a copy that answers with an earlier run's rows.
 
+The first form of this did not ask which of the two was the run's own. So it excused a made-up old heartbeat, and `WrongAnswerSimulationTest` passed runs that must fail. The one before must now be of another run than the verified heartbeat.
+
 **Test.** `ReadersTest.theRunsHeartbeatOverThatOfARestoredEarlierRunTakesNothingBack`.

@@ -5,6 +5,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
@@ -73,6 +74,7 @@ final class ReadLink implements Readers.Listener {
   private volatile LeftAccounts left;
   private volatile boolean underLoad;
   private volatile long verifiedWindow;
+  private volatile Heartbeat verifiedHeartbeat = Heartbeat.NONE;
   private volatile Map<String, Long> verifiedPositions = Map.of();
   private volatile @Nullable Instant loadStartedAt;
   private volatile @Nullable Readers readers;
@@ -172,6 +174,7 @@ final class ReadLink implements Readers.Listener {
     loadStartedAt = facts.clock().loadStartedAt();
     verifiedWindow = facts.verifiedWindow();
     Progress progress = facts.progress();
+    verifiedHeartbeat = progress == null ? Heartbeat.NONE : progress.heartbeat();
     verifiedPositions = progress == null ? Map.of() : progress.positions();
     due = Optional.of(facts.part(Reading.NONE)).filter(any -> isDue());
     underLoad = facts.phase() == Phase.LOAD && !facts.clock().paused();
@@ -228,6 +231,11 @@ final class ReadLink implements Readers.Listener {
   @Override
   public long verifiedPosition(String copy) {
     return verifiedPositions.getOrDefault(copy, 0L);
+  }
+
+  @Override
+  public Heartbeat verifiedHeartbeat() {
+    return verifiedHeartbeat;
   }
 
   @Override

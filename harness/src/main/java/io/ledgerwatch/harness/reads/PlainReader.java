@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -44,6 +45,7 @@ final class PlainReader implements Reader {
   private final Loop loop;
   private final Suspects suspects;
   private final Sweeps sweeps;
+  private final Supplier<Heartbeat> ownHeartbeat;
 
   private final BalanceChanges changes;
   private final boolean audited;
@@ -91,6 +93,7 @@ final class PlainReader implements Reader {
     this.loop = loop;
     this.suspects = suspects;
     this.sweeps = sweeps;
+    ownHeartbeat = listener::verifiedHeartbeat;
     lives = new Lives<>(copy, loop, this::judge);
     refills = new Refills(copy.store(), area.copy());
     LongPredicate inArea = key -> area.partitions().stream().anyMatch(range -> range.contains(key));
@@ -186,7 +189,9 @@ final class PlainReader implements Reader {
     Heartbeat shown = Heartbeat.read(rows.values(), few.length - 1);
     // A store that is restored to an earlier run's heartbeat gets this run's again, with no floor.
     if (shown.ordinal() >= newest.ordinal()
-        || (shown.isOfAnotherRunThan(newest) && shown.floor() == 0)) {
+        || (newest.isOfAnotherRunThan(ownHeartbeat.get())
+            && shown.isOfAnotherRunThan(newest)
+            && shown.floor() == 0)) {
       return Optional.empty();
     }
     String got = Text.of(rows.values(), few.length - 1);

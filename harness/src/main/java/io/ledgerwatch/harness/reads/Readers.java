@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.reads;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Watched;
 import io.ledgerwatch.audit.copy.Copies;
@@ -58,6 +59,11 @@ public final class Readers {
     /** A copy's own position at which every check has passed, as far as this node knows. */
     default long verifiedPosition(String copy) {
       return 0;
+    }
+
+    /** One that is known to be this run's own. */
+    default Heartbeat verifiedHeartbeat() {
+      return Heartbeat.NONE;
     }
 
     /** How far the audit has got, as far as this node knows. */

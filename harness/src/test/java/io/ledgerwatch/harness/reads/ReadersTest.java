@@ -127,6 +127,11 @@ class ReadersTest {
               }
 
               @Override
+              public Heartbeat verifiedHeartbeat() {
+                return new Heartbeat(1, 1, 1);
+              }
+
+              @Override
               public void behind() {
                 loadWaitsUntil = world.nowNanos() + 300 * World.MILLISECOND;
               }
