@@ -170,6 +170,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 - [Notes of a run's start on MySQL and MariaDB](notes-of-the-start.md)
 - [A second review of changed tests](second-review-of-changed-tests.md)
 - [A third review of changed tests](third-review-of-changed-tests.md)
+- [A fourth review of changed tests](fourth-review-of-changed-tests.md)
 - [Confining a setup on MySQL and MariaDB](confining-a-mysql-setup.md)
 - [What the owed checks and saved suspicions cost](cost-of-owed-checks.md)
 - [PostgreSQL itself confines a setup and its ledger](postgresql-ledger-role.md)

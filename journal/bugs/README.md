@@ -63,6 +63,11 @@ Since 0.4.0, by harm alone:
 - [No balance was judged while the audit lagged by over 20 s](wrong-balance-while-the-audit-lagged.md)
 - [A wrong read was lost with the node that saw it](wrong-read-died-with-its-node.md)
 - [A wrong read waited in memory on a copy with no tokens](wrong-read-waited-for-tokens.md)
+- [A restart excused every empty answer](empty-after-a-restart.md)
+- [A made-up heartbeat excused wrong balances](made-up-heartbeat-excused-balances.md)
+- [A mended past passed beside an area that nobody listed](mended-past-beside-an-unlisted-area.md)
+- [Time counted as read while a copy listed no commits](reads-counted-while-lists-failed.md)
+- [A leg that two reads agreed was missing was forgotten](wrong-row-left-to-the-audit.md)
 
 A guess was taken for a fact:
 
@@ -158,6 +163,11 @@ Since 0.4.0, by harm alone:
 - [A standby from last night's backup was a wrong read](standby-at-an-earlier-run.md)
 - [A starved auditor's own delay was an outage of the store](starved-leader-blamed-the-store.md)
 - [`trend` called an unchanged etcd worse](trend-allowed-nothing-for-elections.md)
+- [A hole that the brokers had made was taken for a loss](kafka-holes-taken-for-losses.md)
+- [A shard that got its first chunk was left out of the history](mongodb-move-dated-back.md)
+- [A group that was switched to several primaries was accused](mysql-group-switched-to-all-write.md)
+- [A swap by two renames failed a sound MySQL or MariaDB](mysql-swap-by-two-renames.md)
+- [Outages on shards are given too long](shard-outages-too-long.md)
 
 A guess was taken for a fact:
 
@@ -215,6 +225,12 @@ Since 0.4.0, by harm alone:
 - [A split was named at a commit that all members had](split-named-at-a-shared-marker.md)
 - [A wrong read's bounds ended before the read](wrong-read-bounds-ended-early.md)
 - [Empty or outdated reads were called a loss](wrong-reads-called-a-loss.md)
+- [Damage at rest got bounds that began after it](bounds-from-another-copys-snapshot.md)
+- [With no row history, damaged receipts were blamed on a commit](damaged-receipts-blamed-on-a-commit.md)
+- [A later commit was proven first, after a window that could not be searched](proven-first-after-an-unsearched-window.md)
+- [A saved binlog named no commit if the ledger had a setup](saved-binlog-unread-with-a-setup.md)
+- [A member that had left was called right up to the commit that a read lacked](stale-read-on-a-member-that-left.md)
+- [A borrower seemed to have undone a commit before the one that it skipped](undone-by-chance-on-a-borrower.md)
 
 A guess was taken for a fact:
 
@@ -272,6 +288,11 @@ Since 0.4.0, by harm alone:
 - [A torn commit after a loss had no entry](torn-commit-hidden-by-a-loss.md)
 - [A wrong total gave no finding while another copy was down](total-waited-for-another-copy.md)
 - [Different damage on two copies was one entry](two-damaged-copies-in-one-entry.md)
+- [With no history, a sound borrower is blamed with its lender](borrower-blamed-with-no-history.md)
+- [An earlier count of a loss kept two copies out of its entry](earlier-count-kept-copies-out.md)
+- [The sound members are blamed for one that went back unseen](order-of-transfers-misleads.md)
+- [After a restore to an earlier run, the run's own heartbeat was a wrong read](own-heartbeat-taken-for-a-wrong-read.md)
+- [A failed run ended "waited for the intent log", and the log was sound](close-blamed-the-intent-log.md)
 
 A guess was taken for a fact:
 
@@ -327,6 +348,9 @@ Since 0.4.0, by harm alone:
 - [An outage of 600 ms was not listed at a low rate](short-outage-at-a-low-rate.md)
 - [The longest time unread could be far too high](time-unread-too-high.md)
 - [`trend` missed an outage that had tripled](trend-allowed-for-draws-that-were-the-same.md)
+- [A report lacked a shard that was added during the run](added-shard-missing-in-the-report.md)
+- [`collect` kept what only one host had seen](collect-heard-one-host.md)
+- [Four figures that had each been seen wrong once](figures-seen-once.md)
 
 A guess was taken for a fact:
 
@@ -383,6 +407,8 @@ Since 0.4.0, by harm alone:
 - [A replaced first host left a member paused](replaced-first-host-waited-for-ready.md)
 - [A setup's login missed one replica and stopped another](setup-login-and-replicas.md)
 - [Transfers were committed on a read-only replica](write-endpoint-on-a-mysql-replica.md)
+- [A fault with `after` lasted all night on a replaced first host](chained-fault-on-a-replaced-host.md)
+- [`clean` said that nothing was left, and a login, role or schema stayed](clean-left-a-login-or-schema.md)
 
 Nothing looked there:
 
@@ -436,6 +462,7 @@ Since 0.4.0, by harm alone:
 - [Typed passwords were accepted, and commands with none refused](password-of-a-command-accepted.md)
 - [The password of a JDBC URL was not masked](password-of-a-connection-string.md)
 - [What a fault command printed was copied into the evidence and the reports](private-output-was-published.md)
+- [A halted copy's error put a password in the report](halt-text-held-a-password.md)
 
 Nothing looked there:
 
@@ -485,6 +512,8 @@ Since 0.4.0, by harm alone:
 - [With every link slow, the load stands still](slow-links-stop-the-load.md)
 - [A wiped Kafka reader left a sound run inconclusive](wiped-reader-replayed-the-fill.md)
 - [A wrong balance was not reported while another copy was down](wrong-balance-waited-for-every-copy.md)
+- [A lost record is put down to a compaction that cannot have run](kafka-compaction-lag-is-ignored.md)
+- [A group's switch near the end of a block stops the audit](mysql-group-switch-near-a-blocks-end.md)
 
 Nothing looked there:
 
@@ -540,6 +569,8 @@ A size, a number, a name or an option:
 A guess was taken for a fact:
 
 - [Under overload the rate dipped below a third of what the audit could carry](overload-cut-too-deep.md)
+- [A new leader is slow to catch up at a million a second](new-leader-at-a-million.md)
+- [The lead auditor kept every window of a slow run](windows-piled-up-at-a-low-rate.md)
 
 Nothing looked there:
 
@@ -574,6 +605,8 @@ Since 0.4.0, by harm alone:
 - [A stalled fleet restarted for ever](stalled-fleet-restarted-for-ever.md)
 - [The second run beside Debezium was refused](trial-marker-looked-foreign.md)
 - [A typo below 10,000 hosts took 20 s to name](typo-below-a-long-list.md)
+- [An adapter for a sharded store no longer compiled](sharded-adapters-did-not-compile.md)
+- [`shrink` gave a plan that fails on a sound ledger too](shrink-broke-a-check.md)
 
 A guess was taken for a fact:
 
