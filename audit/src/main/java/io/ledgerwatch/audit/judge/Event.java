@@ -59,6 +59,7 @@ record Event(
                         ReadRule.takesBack(
                             other.exhibit(), entry.getValue().exhibit(), entry.getKey())));
     ShardRule.apply(all);
+    VanishedRule.apply(all);
     Lending.apply(judge.setting(), all);
     SlotEffects.apply(judge.setting(), all);
     LossRule.apply(all);

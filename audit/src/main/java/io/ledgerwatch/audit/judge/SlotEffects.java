@@ -32,7 +32,7 @@ final class SlotEffects {
             given.stream()
                 .anyMatch(
                     cause ->
-                        unsettles(setting, cause, entry)
+                        unsettles(setting, given, cause, entry)
                             || showsOldReceipts(setting, cause, entry)
                             || updatesAnAbsentSlot(setting, cause, entry)));
     for (Map.Entry<Anomaly, Filing> entry : given) {
@@ -74,15 +74,32 @@ final class SlotEffects {
         : -1;
   }
 
-  /** A borrower's rows cannot be rolled back by a history that has a commit which it skipped. */
+  /**
+   * A borrower's rows cannot be rolled back by a history that has a commit which it skipped. If it
+   * skipped more than the search has kept, any row that was read after the first may be wrong by
+   * one of them.
+   */
   private static boolean unsettles(
-      Setting setting, Map.Entry<Anomaly, Filing> cause, Map.Entry<Anomaly, Filing> effect) {
-    return effect.getValue().exhibit() instanceof Exhibit.Row row
-        && setting.borrowers().contains(row.copy())
-        && cause.getKey().kind() == Kind.MISSING_COMMIT
-        && cause.getKey().copies().contains(row.copy())
-        && !cause.getKey().copies().contains(setting.copies().get(0))
-        && cause.getKey().badAt() <= effect.getKey().seenAt(row);
+      Setting setting,
+      List<Map.Entry<Anomaly, Filing>> all,
+      Map.Entry<Anomaly, Filing> cause,
+      Map.Entry<Anomaly, Filing> effect) {
+    if (!(effect.getValue().exhibit() instanceof Exhibit.Row row)
+        || !setting.borrowers().contains(row.copy())
+        || !isSkippedBy(setting, row.copy(), cause.getKey())) {
+      return false;
+    }
+    boolean cutShort =
+        all.stream().filter(one -> isSkippedBy(setting, row.copy(), one.getKey())).count()
+            >= Relation.FEWEST_KEPT;
+    Anomaly wrong = effect.getKey();
+    return cause.getKey().badAt() <= (cutShort ? wrong.seenAt(row) : wrong.badAt());
+  }
+
+  private static boolean isSkippedBy(Setting setting, String borrower, Anomaly anomaly) {
+    return anomaly.kind() == Kind.MISSING_COMMIT
+        && anomaly.copies().contains(borrower)
+        && !anomaly.copies().contains(setting.copies().get(0));
   }
 
   /**

@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import java.util.List;
+import java.util.Map;
 
 /** A follower that has gone on beyond a committed transfer must have it, as a member does. */
 final class VanishedRule {
@@ -33,5 +34,22 @@ final class VanishedRule {
             null,
             "It was first found wrong at version %d, and has lost commits from before that, as after a restore from a backup. The earliest that it is seen to lack is still on %s."
                 .formatted(gone.wrongAt(), gone.witness())));
+  }
+
+  /**
+   * The search of a window may come upon the same skip later, and then says more of it. Rewrites a
+   * list of anomalies with their filings. Its order makes no difference.
+   */
+  static void apply(List<Map.Entry<Anomaly, Filing>> all) {
+    List<Anomaly> skips =
+        all.stream()
+            .filter(entry -> entry.getValue().exhibit() instanceof Exhibit.Placement)
+            .map(Map.Entry::getKey)
+            .toList();
+    all.removeIf(
+        entry ->
+            entry.getValue().exhibit() instanceof Exhibit.Vanished gone
+                && skips.stream()
+                    .anyMatch(skip -> skip.mayBeOn(gone.copy()) && skip.badAt() <= gone.through()));
   }
 }

@@ -8,6 +8,7 @@ import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,21 @@ final class Court {
   /** Number 70 of its stream, which moves 5 from account 1 to account 2. */
   static Transfer transfer(Outcome outcome, long version) {
     return new Transfer(STREAM, 70, 1, 2, 5, outcome, version, false);
+  }
+
+  /** A copy lacks a transfer from account 1 to account 2 that the member a has at a position. */
+  static Exhibit skip(String copy, long position) {
+    Transfer skipped = new Transfer(STREAM, position, 1, 2, 5, Outcome.COMMITTED, position, false);
+    Exhibit.Change slot =
+        new Exhibit.Change(
+            position, Streams.slotKey(STREAM, position, 64), null, skipped.receipt().text());
+    return new Exhibit.Placement(
+        TransferId.of(skipped),
+        skipped,
+        List.of(
+            new Exhibit.Shown(
+                "a", true, 80, List.of(new Exhibit.Write(position, position, slot)), List.of()),
+            new Exhibit.Shown(copy, false, 80, List.of(), List.of())));
   }
 
   static String ruling(Exhibit exhibit) {

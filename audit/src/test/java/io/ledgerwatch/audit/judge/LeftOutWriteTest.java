@@ -5,15 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
-import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
-import io.ledgerwatch.audit.Transfer;
-import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Exhibit.Observation;
 import io.ledgerwatch.audit.judge.Exhibit.Source;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -40,7 +38,7 @@ class LeftOutWriteTest {
   }
 
   /** The row's listed changes are one at 50, and one that finds it as it was before that. */
-  private static Finding firstBeside(long position, Exhibit other) {
+  private static Finding firstBeside(long position, Exhibit... others) {
     Exhibit row =
         new Exhibit.Row(
             "sink",
@@ -51,7 +49,7 @@ class LeftOutWriteTest {
                 new Observation(Source.BEFORE, "sink", position, true, "100"),
                 new Observation(Source.AFTER, "sink", position, true, "102")));
     List<Filing> filings =
-        Stream.of(other, row)
+        Stream.concat(Stream.of(others), Stream.of(row))
             .map(one -> new Filing(one, Check.COMMITS, Instant.EPOCH, Instant.EPOCH, List.of()))
             .toList();
     return Grouping.entries(JUDGE, filings, SearchExtent.NONE).get(0).finding();
@@ -69,20 +67,17 @@ class LeftOutWriteTest {
 
   /** A search keeps only the first of many skipped commits, which may be of other accounts. */
   @Test
-  void itAlsoOnlySeemsUndoneAfterAnySkippedCommit() {
-    Transfer skipped = Court.transfer(Outcome.COMMITTED, 60);
-    Change slot = new Change(60, Court.SLOT, null, skipped.receipt().text());
-    Exhibit placement =
-        new Exhibit.Placement(
-            TransferId.of(skipped),
-            skipped,
-            List.of(
-                new Exhibit.Shown(
-                    "a", true, 80, List.of(new Exhibit.Write(60, 60, slot)), List.of()),
-                new Exhibit.Shown("sink", false, 80, List.of(), List.of())));
+  void itAlsoOnlySeemsUndoneAfterManySkippedCommits() {
+    Exhibit[] skips =
+        LongStream.range(60, 64).mapToObj(at -> Court.skip("sink", at)).toArray(Exhibit[]::new);
 
-    assertThat(firstBeside(70, placement).id()).isEqualTo("missing-commit-60-sink");
-    assertThat(firstBeside(55, placement).id()).isEqualTo("undone-commit-50-sink");
+    assertThat(firstBeside(70, skips).id()).isEqualTo("missing-commit-60-sink");
+    assertThat(firstBeside(55, skips).id()).isEqualTo("undone-commit-50-sink");
+  }
+
+  @Test
+  void oneSkippedCommitOfOtherAccountsExplainsNothing() {
+    assertThat(firstBeside(70, Court.skip("sink", 60)).id()).isEqualTo("undone-commit-50-sink");
   }
 
   @Test

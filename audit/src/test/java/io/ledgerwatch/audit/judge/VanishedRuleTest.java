@@ -4,7 +4,12 @@ import static io.ledgerwatch.audit.judge.Court.ruling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The follower c was found wrong at version 200. The transfer at 50 is number 70 of its stream. */
 class VanishedRuleTest {
@@ -26,6 +31,18 @@ class VanishedRuleTest {
     assertThat(ruling(gone(Outcome.COMMITTED, true, 71, 50, 71))).isEmpty();
     assertThat(ruling(gone(Outcome.COMMITTED, true, 70, 50, 70))).isEmpty();
     assertThat(ruling(gone(Outcome.ABORTED, true, 70, 50, 71))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"c, 50, false", "c, 51, true", "b, 50, true"})
+  void itYieldsToAWindowThatShowsAsEarlyASkipThere(String copy, long position, boolean stays) {
+    Map.Entry<Anomaly, Filing> gone = Court.entry(gone(Outcome.COMMITTED, false, 70, 50, 71));
+    Map.Entry<Anomaly, Filing> skip = Court.entry(Court.skip(copy, position));
+    List<Map.Entry<Anomaly, Filing>> all = new ArrayList<>(List.of(skip, gone));
+
+    VanishedRule.apply(all);
+
+    assertThat(all).isEqualTo(stays ? List.of(skip, gone) : List.of(skip));
   }
 
   private static Exhibit gone(

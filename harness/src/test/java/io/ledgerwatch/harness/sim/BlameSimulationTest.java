@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
@@ -20,6 +21,14 @@ class BlameSimulationTest {
   @Test
   void twoBugs() {
     Schedules.requireAllHold(16, BlameSimulationTest::pair);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "all that is wrong on one borrower is taken for effects of its first fault",
+      failsWith = "no entry for SKIPPED_ENTRY")
+  void aBorrowersSkipAfterAnotherFaultOfItsOwnHasAnEntry() {
+    Schedules.requireStillHold(BlameSimulationTest::pair, 7700025, 7700045);
   }
 
   @Test
