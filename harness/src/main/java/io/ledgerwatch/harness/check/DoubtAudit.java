@@ -5,6 +5,7 @@ import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.Futures;
@@ -249,33 +250,39 @@ final class DoubtAudit {
             held ->
                 held || !one.doubt.unprovable()
                     ? CompletableFuture.completedFuture(held)
-                    : heldEarlier(one, before))
+                    : heldEarlier(one, all, before))
         .thenApply(held -> held ? () -> clear(one) : () -> one.state = State.WRONG);
   }
 
   /**
    * A balance that may be stale can be older than the heartbeat beside it, as from a cache. So all
-   * that the copy still has is read, or else what the pin keeps.
+   * earlier history is read that the auditors or the copy still have.
    */
-  private CompletableFuture<Boolean> heldEarlier(Case one, long before) {
-    return auditors
-        .state(one.copy())
-        .thenCompose(state -> heldBetween(one, state.historyStart(), before))
-        .thenCompose(
-            held ->
-                held
-                    ? CompletableFuture.completedFuture(true)
-                    : heldBetween(one, keptAfter(one.copy()), before));
+  private CompletableFuture<Boolean> heldEarlier(Case one, List<Piece> kept, long before) {
+    KeyRange account = KeyRange.single(one.doubt.read().key());
+    List<CompletableFuture<Boolean>> looks = new ArrayList<>();
+    kept.stream()
+        .filter(piece -> piece.through() <= before)
+        .forEach(
+            piece -> looks.add(holdsUnlessGone(auditors.captured(List.of(piece), account), one)));
+    looks.add(
+        auditors
+            .state(one.copy())
+            .thenCompose(
+                state ->
+                    state.historyStart() < before
+                        ? holdsUnlessGone(
+                            auditors.read(
+                                Piece.history(one.copy(), account, state.historyStart(), before)),
+                            one)
+                        : CompletableFuture.completedFuture(false)));
+    return Futures.all(looks).thenApply(held -> held.contains(true));
   }
 
-  private CompletableFuture<Boolean> heldBetween(Case one, long after, long through) {
-    if (after >= through) {
-      return CompletableFuture.completedFuture(false);
-    }
-    KeyRange account = KeyRange.single(one.doubt.read().key());
-    return auditors
-        .read(Piece.history(one.copy(), account, after, through))
-        .thenApply(history -> holds(history.changesIn(account), one.doubt.read()))
+  private static CompletableFuture<Boolean> holdsUnlessGone(
+      CompletableFuture<Capture> read, Case one) {
+    WrongReads.Row row = one.doubt.read();
+    return read.thenApply(history -> holds(history.changesIn(KeyRange.single(row.key())), row))
         .exceptionallyCompose(
             failure ->
                 CopyReader.isCollected(failure)

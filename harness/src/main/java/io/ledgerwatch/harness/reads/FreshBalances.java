@@ -43,6 +43,9 @@ final class FreshBalances {
   /** By then a member that is a little behind has caught up with the fresh read. */
   private static final Duration CATCHING_UP = Duration.ofSeconds(1);
 
+  /** The close waits no longer for a store that does not answer. */
+  private static final long LONGEST_ASKING_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** Only so many of the coldest are taken, since a hot account often returns to a balance. */
   private static final int ACCOUNTS = 4;
 
@@ -56,6 +59,8 @@ final class FreshBalances {
   private final boolean promised;
   private long dueAt;
   private String lastRaised = "";
+  private int asking;
+  private long askedAt;
 
   FreshBalances(RunSpec spec, Loop loop, Store store, SuspicionBook book) {
     this.loop = loop;
@@ -96,8 +101,13 @@ final class FreshBalances {
    */
   void lackedALeg(SuspicionBook.Moment before, Row read, ReadDoubt.Slot receipt) {
     if (canJudge(before)) {
-      loop.schedule(CATCHING_UP, () -> readAgain(before, read, receipt));
+      readAgainSoon(before, read, receipt);
     }
+  }
+
+  /** Whether it may yet raise a suspicion, which nobody would judge after the close. */
+  boolean isBusy() {
+    return asking > 0 && loop.nanoTime() - askedAt < LONGEST_ASKING_NANOS;
   }
 
   SuspicionBook.Moment now() {
@@ -144,7 +154,14 @@ final class FreshBalances {
                     Text.of(fresh, row),
                     Text.of(held.values(), row)))
         .findFirst()
-        .ifPresent(read -> loop.schedule(CATCHING_UP, () -> readAgain(from, read, null)));
+        .ifPresent(read -> readAgainSoon(from, read, null));
+  }
+
+  private void readAgainSoon(
+      SuspicionBook.Moment before, Row read, ReadDoubt.@Nullable Slot receipt) {
+    asking++;
+    askedAt = loop.nanoTime();
+    loop.schedule(CATCHING_UP, () -> readAgain(before, read, receipt));
   }
 
   private void readAgain(SuspicionBook.Moment before, Row read, ReadDoubt.@Nullable Slot receipt) {
@@ -152,6 +169,7 @@ final class FreshBalances {
     loop.when(
         second.thenCompose(rows -> member.store().readLatest(new long[] {Heartbeat.KEY})),
         (marker, failure) -> {
+          asking--;
           if (failure == null
               && marker.size() == 1
               && Objects.equals(Text.of(second.join().values(), 0), read.right())

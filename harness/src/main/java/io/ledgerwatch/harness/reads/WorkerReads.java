@@ -87,7 +87,7 @@ public final class WorkerReads {
 
   /** Whether the last commits may yet show a wrong read. That ends within seconds of the load. */
   public boolean isBusy() {
-    return order.isBusy();
+    return order.isBusy() || balances.isBusy();
   }
 
   /** How many answers looked wrong, where the store then gave no way to tell. */

@@ -145,7 +145,6 @@ class DoubtAuditTest {
     when(auditors.read(any()))
         .thenReturn(completedFuture(new Capture(List.of(), List.of(earlier))));
     Window start = new Window(new Heartbeat(1, 1, 1), 0, 1, true);
-    start.positions.put("a", 1L);
     Window end = new Window(new Heartbeat(2, 2, 2), 0, 2, true);
     end.histories.put(
         "a", new TalliedRead(List.of(Piece.history("a", KeyRange.ALL, 2, 9)), PieceTally.ZERO));
