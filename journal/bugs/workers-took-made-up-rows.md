@@ -19,7 +19,7 @@ A later read would have settled the last one sooner. But replication writes over
 **Possible balances.**
 
 - Reads that may be stale are sampled like fresh ones. The heartbeat in the same read says how far back to look. But its rows need not be of one snapshot, and the audit has no history back to the opening, so a balance that is not found only bars a pass. The test had asked for a finding, and now asks for `unsettled-read`. A first try looked through all history that is kept, and caught 2 of 8 seeds: the oldest captures were released while it asked. From the verified position it catches 8 of 8.
-- That made a sound run inconclusive. A model tester of the fix gave accounts from a cache 10 s behind, beside a fresh heartbeat. Such a balance is now looked for in all history that the auditors and the first member have (`DoubtAuditTest`, `StaleBalancesSimulationTest`). The close also waits for a sample that is under way, since a suspicion that is raised after it stays open. If that has been collected too, the run is still inconclusive. Undoing the fix would bring back a false pass, which is worse.
+- That made a sound run inconclusive. A model tester of the fix gave accounts from a cache 10 s behind, beside a fresh heartbeat. Such a balance is now looked for in all history that the auditors and the first member have (`DoubtAuditTest`, `StaleBalancesSimulationTest`). A tester read that four failures of this search cleared the suspicion; it now stays open. The close also waits for a sample that is under way, since a suspicion that is raised after it stays open. If that has been collected too, the run is still inconclusive. Undoing the fix would bring back a false pass, which is worse.
 - A third balance beside a receipt is followed like a stale leg, in memory. It goes to the audit only if the account then shows what the transfer left, and rests. Asking about each was rejected, as every question unpacks several windows. It catches 7 of 8 seeds.
 
 **Still open.** The eighth has 8 accounts, of which none rests. And a stale read beside a heartbeat from before the audit's history is not judged.

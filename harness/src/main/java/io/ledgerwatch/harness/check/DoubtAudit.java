@@ -69,6 +69,9 @@ final class DoubtAudit {
     long askAt;
     int tries;
 
+    /** Whether some history has lacked the read. It is then no longer usual. */
+    boolean lacked;
+
     Case(Suspicion suspicion, ReadDoubt doubt, long heardAt) {
       this.suspicion = suspicion;
       this.doubt = doubt;
@@ -212,7 +215,7 @@ final class DoubtAudit {
           one.askAt = loop.nanoTime() + AGAIN_NANOS;
           if (failure == null) {
             judgement.run();
-          } else if (one.doubt.usual() && ++one.tries >= TRIES_FOR_A_USUAL_READ) {
+          } else if (one.doubt.usual() && !one.lacked && ++one.tries >= TRIES_FOR_A_USUAL_READ) {
             clear(one);
           }
         });
@@ -260,6 +263,7 @@ final class DoubtAudit {
    */
   private CompletableFuture<Boolean> heldEarlier(Case one, List<Piece> kept, long before) {
     KeyRange account = KeyRange.single(one.doubt.read().key());
+    one.lacked = true;
     List<CompletableFuture<Boolean>> looks = new ArrayList<>();
     kept.stream()
         .filter(piece -> piece.through() <= before)

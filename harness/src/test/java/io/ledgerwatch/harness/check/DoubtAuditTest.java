@@ -44,6 +44,7 @@ class DoubtAuditTest {
   private final Changes history = new Changes(4);
   private final Changes earlier = new Changes(4);
   private boolean mayBeStale;
+  private boolean copyAnswers = true;
   private Heartbeat shown = new Heartbeat(2, 2, 2);
   private CopyState state = CopyState.UNKNOWN;
 
@@ -112,6 +113,14 @@ class DoubtAuditTest {
     assertThat(open()).as("a balance from a cache").isEmpty();
   }
 
+  @Test
+  void itStaysOpenWhileThatHistoryCannotBeRead() {
+    mayBeStale = true;
+    copyAnswers = false;
+
+    assertThat(open()).hasSize(1);
+  }
+
   private static ReadDoubt ofAStaleRead(Heartbeat shown) {
     WrongReads.Row row = new WrongReads.Row(WrongReads.How.NOT_IN_HISTORY, 1, 0, "997", "998");
     return new ReadDoubt(WrongReads.one("a", row), shown, shown, null, true, true, null);
@@ -141,7 +150,11 @@ class DoubtAuditTest {
             CompletableFuture.failedFuture(
                 new StoreException(StoreException.Kind.UNAVAILABLE, "away")))
         .thenReturn(completedFuture(new Capture(List.of(), List.of(history))));
-    when(auditors.state("a")).thenReturn(completedFuture(CopyState.UNKNOWN));
+    when(auditors.state("a"))
+        .thenReturn(
+            copyAnswers
+                ? completedFuture(CopyState.UNKNOWN)
+                : CompletableFuture.failedFuture(new IllegalStateException("away")));
     when(auditors.read(any()))
         .thenReturn(completedFuture(new Capture(List.of(), List.of(earlier))));
     Window start = new Window(new Heartbeat(1, 1, 1), 0, 1, true);
@@ -162,7 +175,7 @@ class DoubtAuditTest {
             Suspicions.NONE.with(
                 new Suspicion("worker", 1, "a", 0, mayBeStale ? ofAStaleRead(shown) : doubt))));
     node.every(Duration.ofMillis(100), () -> doubts.advance(copy -> mayBeStale ? 4 : 2));
-    world.run(Duration.ofSeconds(2));
+    world.run(Duration.ofSeconds(5));
     return keeper.facts().part(Suspicions.NONE).open();
   }
 }
