@@ -1,6 +1,6 @@
 # A fourth review of changed tests
 
-A model that wrote none of them read the tests, known issues and limits that changed from 767088d2 to 8cb3c2ac, after [the third review](third-review-of-changed-tests.md). It ran only what it added or narrowed, which nobody else has reviewed. Where a mark of expected failure came off, that shows the earlier failure; for new tests it has only their authors' word.
+A model that wrote none of them read the tests, known issues and limits that changed from 767088d2 to 87652958, after [the third review](third-review-of-changed-tests.md). It ran only what it added or narrowed, which nobody else has reviewed. Where a mark of expected failure came off, that shows the earlier failure; for new tests it has only their authors' word.
 
 ## Looser, or less than they seem
 
@@ -12,6 +12,7 @@ A model that wrote none of them read the tests, known issues and limits that cha
 | `ThrowawayMembersTest` | its expected failure is deleted | Right: it made the second folder by hand, and so went round the refusal. `PathLockTest` now needs no Perl, and is never skipped. |
 | `BlameSimulationTest` | its mark is gone | The loss is on every copy, but still has only bounds, as the log no longer reaches back. |
 | `SlowLinkSimulationTest` | its row went from "late end" to "inconclusive" | Right by one real run. The test still shows only that the load does not end. |
+| `LeftOutWriteTest` | one skipped commit no longer explains another account's row; four do | **Turned round,** and right: the old form hid a dropped leg. |
 | `ShardLayoutTest` | new, for an added shard in the report | It covers the list alone. That the launcher asks again has only real runs. |
 
 ## Right, and as strict or stricter
@@ -20,7 +21,7 @@ A model that wrote none of them read the tests, known issues and limits that cha
 |---|---|
 | `AfterTheOpeningTest`, `OwnTotalSimulationTest` | The totals moved from one to the other. A replaying member's rows and position now go back too, and the old fakes must now be judged. |
 | `TwoServersIT` | A member that was only warned of is refused, unless the plan leaves it out. |
-| `OwnChecksTest`, `NoTokensSimulationTest`, `SearchCapSimulationTest`, `ColumnOrderTest` | What was fixed is required, and a mark is on what is left. The first closes the third review's gap. |
+| `OwnChecksTest`, `NoTokensSimulationTest`, `SearchCapSimulationTest`, `ColumnOrderTest`, `BorrowersOwnFaultSimulationTest` | What was fixed is required, and a mark is on what is left. The first closes the third review's gap. |
 | `MendedPastSimulationTest`, `LapseSchedule` | Each accepts more only in a new case. |
 | `DamagedSlotsSimulationTest`, `RunStateTest`, `WatchdogTest`, `SecretsIT`, `InjectorTest`, `EvidenceWriterTest` | More cases or conditions. |
 
@@ -41,6 +42,8 @@ The first three got a test that is expected to fail.
 
 These new limits stand, as no observer could know: outdated rows to the end, receipts that are damaged before any check, an empty copy that gives no `history` token, and the commit behind a subscriber's count of skipped updates.
 So does [a lie to a paused worker](bugs/lie-to-a-paused-worker.md), which the third review had put back: until that worker reads its socket, the run is the same as one on a sound store.
+
+That a borrower's skipped commit has no right balances left with no fix, as it was not true. `BorrowerSimulationTest` now shows that.
 
 Every other row that left has a test. The launcher's growth has one for its cause, and the hour that showed it is not recorded as run again. One figure, `unknown` unlike `history`, left because it did not show again and can differ on purpose.
 

@@ -16,6 +16,7 @@ import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +34,30 @@ class BorrowerSimulationTest {
   void eachBugIsOneEntry() {
     assertThat(Schedules.requireAllHold(24, seed -> new BugSchedule(-seed)))
         .containsKeys("proven first", "replayed");
+  }
+
+  @Test
+  void theEntryOfASkippedCommitHasTheRightBalances() {
+    Schedules.requireAllHold(
+        2,
+        Schedules.where(
+            seed ->
+                new BugSchedule(-seed) {
+                  @Override
+                  void plan() {
+                    troubled = false;
+                    underLoad(1000, 2000, () -> arm(new Plant(Bug.SKIPPED_ENTRY, "follower", 1)));
+                  }
+
+                  @Override
+                  void judge(RunState report) {
+                    super.judge(report);
+                    assertThat(report.findings().get(0).accounts())
+                        .hasSize(2)
+                        .allSatisfy(row -> assertThat(row.expected()).isNotNull());
+                  }
+                },
+            one -> one.modes.equals(Set.of(Mode.DOWNSTREAM, Mode.BORROWED))));
   }
 
   @Test
