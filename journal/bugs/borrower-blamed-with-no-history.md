@@ -6,4 +6,6 @@
 
 No fix was built. Leaving the other members' steps out of that comparison looked likely to take the borrower out of an entry for a table that is swapped on every copy, which shows in the same way.
 
-**Test.** One in `BorrowersOwnFaultSimulationTest`, which is expected to fail.
+With history, 1 of 260 fresh seeds of one bug gave a sound borrower a `wrong-read`. Its lender got many balances wrong, in commits that shared positions. That was not traced.
+
+**Tests.** One each in `BorrowersOwnFaultSimulationTest` and `BlameSimulationTest`, which are expected to fail.

@@ -32,6 +32,14 @@ class BlameSimulationTest {
   }
 
   @Test
+  @KnownIssue(
+      value = "a borrower is read through a lender that keeps getting balances wrong",
+      failsWith = "an entry for no bug(?s:.*)wrong-read-\\d+-follower")
+  void aSoundBorrowerHasNoWrongReadBesideAFaultyLender() {
+    Schedules.requireStillHold(BlameSimulationTest::bug, 7800004);
+  }
+
+  @Test
   void aLoss() {
     Schedules.requireAllHold(16, BlameSimulationTest::loss);
   }
