@@ -1,6 +1,6 @@
 # A fourth review of changed tests
 
-A model that wrote none of them read the tests, known issues and limits that changed from 767088d2 to 87652958, after [the third review](third-review-of-changed-tests.md). It ran only what it added or narrowed, which nobody else has reviewed. Where a mark of expected failure came off, that shows the earlier failure; for new tests it has only their authors' word.
+A model that wrote none of them read the tests, known issues and limits that changed from 767088d2 to abe2948b, after [the third review](third-review-of-changed-tests.md). It ran `SocketOwnersTest`, and what it added or narrowed, which nobody else has reviewed. Where a mark of expected failure came off, that shows the earlier failure; for new tests it has only their authors' word.
 
 ## Looser, or less than they seem
 
@@ -13,6 +13,7 @@ A model that wrote none of them read the tests, known issues and limits that cha
 | `BlameSimulationTest` | its mark is gone | The loss is on every copy, but still has only bounds, as the log no longer reaches back. |
 | `SlowLinkSimulationTest` | its row went from "late end" to "inconclusive" | Right by one real run. The test still shows only that the load does not end. |
 | `LeftOutWriteTest` | one skipped commit no longer explains another account's row; four do | **Turned round,** and right: the old form hid a dropped leg. |
+| `DoubtAuditTest` | its cases run for 5 simulated seconds, not 2 | A little **looser** in time, and right: a new case must outlast four failed searches. The assertions are the same. |
 | `ShardLayoutTest` | new, for an added shard in the report | It covers the list alone. That the launcher asks again has only real runs. |
 
 ## Right, and as strict or stricter
@@ -45,13 +46,13 @@ So does [a lie to a paused worker](bugs/lie-to-a-paused-worker.md), which the th
 
 That a borrower's skipped commit has no right balances left with no fix, as it was not true. `BorrowerSimulationTest` now shows that.
 
-Every other row that left has a test. The launcher's growth has one for its cause, and the hour that showed it is not recorded as run again. One figure, `unknown` unlike `history`, left because it did not show again and can differ on purpose.
+Every other row that left has a test. That for the launcher's growth fails if the table is read whole again; a smaller growth is left, and has a row. One figure, `unknown` unlike `history`, left because it did not show again and can differ on purpose.
 
 ## The testers' finds
 
 Each of the 22 has a fix or a row. Two parts of fixes have only real runs: a table's name in another case, and keeping to one member of a switched group.
 
-Each test that the README names exists and has a mark, and each class with a mark is named. The two rows about starved machines have no test, and a row with several bugs often has a test for only one.
+Each test that the README names exists and has a mark, and each class with a mark is named. Three rows have no test: two about starved machines, and one of faults that were each seen once. Nor has the launcher's growth, and a row with several bugs often has a test for only one.
 
 ## The limits that 0.4.0 added
 

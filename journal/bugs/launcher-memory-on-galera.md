@@ -13,4 +13,4 @@ So it grew with each partition, and faster on a machine with many sockets.
 **What is left.** In one run of the same plan it then rose from 275 to 296 MB in 38 minutes: about 0.5 MB a minute, where it had been 3. The arenas grew from 55 to 70 MB, ever more slowly, and the committed heap from 99 to 117 MB.
 Whether that levels off is not known. Both runs had 40 transfers a second, on a busy machine.
 
-**Test.** `SocketOwnersTest`. It was written with the fix, and has not been run against the old reading.
+**Test.** `SocketOwnersTest`. It was written with the fix, and fails with the old reading put back.
