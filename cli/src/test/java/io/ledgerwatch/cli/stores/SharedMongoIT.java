@@ -81,6 +81,14 @@ class SharedMongoIT {
   }
 
   private void openShop(List<String> members) {
+    // A set is refused unless every member answers already.
+    for (MongoClient client : clients) {
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .ignoreExceptions()
+          .untilAsserted(
+              () -> client.getDatabase("admin").runCommand(BsonDocument.parse("{ping: 1}")));
+    }
     command(
         "admin",
         "{replSetInitiate: {_id: 'shop', members: [{_id: 0, host: '%s'}, {_id: 1, host: '%s', priority: 0}]}}"

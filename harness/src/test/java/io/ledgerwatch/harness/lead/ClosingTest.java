@@ -326,6 +326,21 @@ class ClosingTest {
   }
 
   @Test
+  void noWorkerIsNamedWhileTheLogStaysOpen() {
+    close.handingIn = true;
+    close.openStreams = 1;
+    assertGivesUp(MAX_PAUSE, ReasonCode.CLOSING_INCOMPLETE);
+    assertThat(ending.reasons().get(0).text()).doesNotContain("waited for a worker");
+  }
+
+  @Test
+  void norIfAllHaveFinished() {
+    takesHeartbeats = false;
+    assertGivesUp(MAX_PAUSE, ReasonCode.CLOSING_INCOMPLETE);
+    assertThat(ending.reasons().get(0).text()).doesNotContain("waited for a worker");
+  }
+
+  @Test
   void aLossIsWorthTheLongWaitOnlyWhileItCanStillBeCounted() {
     findALoss(false);
     knowsLosses = false;
