@@ -45,3 +45,30 @@ Commit 3137a349 ran in the same way, with two more plans.
 | `examples/mysql.toml` | 2,161; 2,413; 2,378 | 2,278; 2,631; 2,279 |
 
 The median top rate is 6% lower on the reference store, 5% on PostgreSQL and 4% on MySQL. Every median lies inside the range of 0.4.0, and MariaDB's 18% did not show again. The first run of 0.4.0 with no history was inconclusive for too little load.
+
+## Release 0.5.0
+
+Commit abe2948b has the release's product code. The plans of [the manual's figures](../docs/performance.md) ran in the same way.
+
+| verified transfers a second | 0.4.0 | abe2948b |
+|---|---|---|
+| `examples/full.toml` | 56,152; 56,191; 56,205 | 57,327; 57,339; 56,442 |
+| `examples/benchmark.toml`, for 30 s | 655,160; 807,314; 793,148 | 731,154; 826,637; 794,522 |
+| `examples/postgresql-full.toml` | 82,726; 81,819; 83,047 | 79,514; 77,468; 81,526 |
+| the same with `wait_for = "transaction"` | 20,096; 18,551; 20,497 | 20,053; 19,048; 18,783 |
+| `examples/mariadb-replicas.toml` | 4,319; 4,435; 4,562 | 4,002; 4,136; 3,940 |
+
+MariaDB's median is 10% lower, and PostgreSQL's 4% and 5%. The first two lie outside the range of 0.4.0. Which fixes cost that was not sought; workers now read more balances back on SQL stores. MySQL, shards and Kafka were not timed.
+
+An earlier commit, 19f9d7a4, gave 699,163, 769,596 and 752,701 at top speed, against 656,690, 805,713 and 735,855.
+
+Before 0.4.0, the manual compared the reference store with commit 2862ae8, [the first whole version](first-run.md), which did not read each commit back:
+
+| | `first-run` | before 0.4.0 | aim |
+|---|---|---|---|
+| the built-in plan, in seconds | 16.2 (16.0 to 16.3) | 15.5 (15.4 to 15.5) | 13, missed |
+| its CPU-seconds | 51 (50 to 52) | 54 (54 to 55) | 25, missed |
+| top speed, verified a second | 827,567 (660,958 to 847,651) | 788,545 (731,084 to 799,660) | 1,500,000, missed |
+| the harness's CPU-seconds at top speed | 249 (245 to 251) | 324 (324 to 325) | |
+
+So top speed has not risen, and the harness takes 30% more CPU for it. The first run after a build writes [the cache](../docs/first-run.md#the-cache), and took 16.5 s and 77 CPU-seconds.

@@ -231,6 +231,7 @@ Since 0.4.0, by harm alone:
 - [A saved binlog named no commit if the ledger had a setup](saved-binlog-unread-with-a-setup.md)
 - [A member that had left was called right up to the commit that a read lacked](stale-read-on-a-member-that-left.md)
 - [A borrower seemed to have undone a commit before the one that it skipped](undone-by-chance-on-a-borrower.md)
+- [Two scenarios of the promise check do not hold](promise-check-of-0.5.0.md)
 
 A guess was taken for a fact:
 
