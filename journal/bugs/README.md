@@ -515,6 +515,7 @@ Since 0.4.0, by harm alone:
 - [A wrong balance was not reported while another copy was down](wrong-balance-waited-for-every-copy.md)
 - [A lost record is put down to a compaction that cannot have run](kafka-compaction-lag-is-ignored.md)
 - [A group's switch near the end of a block stops the audit](mysql-group-switch-near-a-blocks-end.md)
+- [On starved cores a throwaway MongoDB or Patroni cluster stays unwell](throwaway-unwell-on-starved-cores.md)
 
 Nothing looked there:
 
