@@ -5,9 +5,9 @@ import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.cli.launch.Deployment;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
@@ -30,13 +30,13 @@ import java.util.stream.Stream;
  */
 public final class Bare {
   private final List<Store> stores;
-  private final Intents intents;
+  private final Workload workload;
   private final int perRead;
   private final LongAdder committed = new LongAdder();
 
   private Bare(List<Store> stores, Bank bank, int perRead) {
     this.stores = stores;
-    this.intents = new Intents(bank);
+    this.workload = new Workload(bank);
     this.perRead = perRead;
   }
 
@@ -107,7 +107,7 @@ public final class Bare {
       LongStream.Builder keys = LongStream.builder();
       Set<Long> taken = new HashSet<>();
       for (int i = 0; i < perRead; i++) {
-        Receipt transfer = intents.draw(client, sequence + i);
+        Receipt transfer = workload.draw(client, sequence + i);
         if (taken.add(transfer.from()) && taken.add(transfer.to())) {
           transfers.add(transfer);
           keys.add(transfer.from()).add(transfer.to());

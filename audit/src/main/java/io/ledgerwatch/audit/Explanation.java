@@ -140,12 +140,7 @@ public final class Explanation {
       return "Transfer %s: a repeat of %s, which must move nothing, %s."
           .formatted(transfer.id(), transfer.originalId(), outcome);
     }
-    String fee =
-        transfer.fee() == 0
-            ? ""
-            : " with a fee of %d to account %d,".formatted(transfer.fee(), transfer.feeAccount());
-    return "Transfer %s: %d from account %d to account %d,%s %s."
-        .formatted(transfer.id(), transfer.amount(), transfer.from(), transfer.to(), fee, outcome);
+    return "Transfer %s: %s, %s.".formatted(transfer.id(), transfer.describe(), outcome);
   }
 
   private static String account(Finding.Account account, boolean onlyRead) {

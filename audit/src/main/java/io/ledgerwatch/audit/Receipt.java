@@ -3,6 +3,7 @@ package io.ledgerwatch.audit;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.ledgerwatch.api.Values;
+import io.ledgerwatch.audit.workload.Operation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ public record Receipt(
     @ZeroIfAbsent long feeAccount,
     @ZeroIfAbsent long fee,
     @ZeroIfAbsent long back)
-    implements Legs {
+    implements Operation {
   /** The longest text that {@link #write} makes. */
   public static final int MAX_LENGTH = 6 * (Decimal.MAX_LENGTH + 1);
 

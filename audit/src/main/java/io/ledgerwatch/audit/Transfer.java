@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit;
 
+import io.ledgerwatch.audit.workload.Operation;
+
 /**
  * An intent and what is known of its outcome. Sequence numbers start at 0 in each stream.
  *
@@ -18,7 +20,7 @@ public record Transfer(
     @ZeroIfAbsent long feeAccount,
     @ZeroIfAbsent long fee,
     @ZeroIfAbsent long back)
-    implements Legs {
+    implements Operation {
 
   /** A plain one. */
   public Transfer(

@@ -7,14 +7,17 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import io.ledgerwatch.audit.workload.Operation;
 import io.ledgerwatch.hosted.Strike;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
@@ -115,6 +118,26 @@ class ModuleRulesTest {
     assertThat(ALL.stream().filter(JavaClass::isTopLevelClass).map(JavaClass::getSimpleName))
         .filteredOn(name -> !name.equals("package-info"))
         .doesNotHaveDuplicates();
+  }
+
+  /** All other code asks an operation for its legs, and so holds for operations of any shape. */
+  @Test
+  void onlyTheWorkloadAndTheStoredFormatsReadTheFieldsOfAnOperation() {
+    Set<String> fields = Set.of("from", "to", "fee", "feeAccount", "back");
+    assertThat(ALL.stream().flatMap(type -> type.getAccessesFromSelf().stream()))
+        .filteredOn(access -> access.getTargetOwner().isAssignableTo(Operation.class))
+        .filteredOn(access -> fields.contains(access.getName()))
+        .map(JavaAccess::getOriginOwner)
+        .filteredOn(reader -> !reader.getPackageName().equals(Operation.class.getPackageName()))
+        .map(reader -> reader.getName().replaceAll(".*[.]|[$].*", ""))
+        .containsOnly(
+            "Receipt",
+            "Transfer",
+            "StoredCommit",
+            "Codec",
+            "Violation",
+            "HistoryCommand",
+            "PaymentBatch");
   }
 
   @Test

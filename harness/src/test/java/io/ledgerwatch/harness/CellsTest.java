@@ -3,9 +3,9 @@ package io.ledgerwatch.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.log.protocol.Epochs;
 import io.ledgerwatch.harness.sim.Specs;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package io.ledgerwatch.audit.capture;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Tally;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -66,6 +66,6 @@ public record PieceTally(
 
   /** The total check, for a whole snapshot of one copy. */
   public boolean conserves(Bank bank) {
-    return malformed == 0 && rows.count() == bank.accounts() && rows.sum() == bank.total();
+    return malformed == 0 && bank.conserves(rows.count(), rows.sum());
   }
 }

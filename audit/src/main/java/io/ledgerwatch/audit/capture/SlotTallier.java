@@ -5,10 +5,10 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Values;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Hash;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.List;
 
 /** Adds up the slots and markers in the pages of one piece, and passes over all other rows. */
@@ -21,14 +21,14 @@ public final class SlotTallier {
 
   private static final KeyRange BOTH = new KeyRange(RANGES.get(0).from(), RANGES.get(1).to());
 
-  private final Intents intents;
+  private final Workload workload;
   private final long hashKey;
   private long reached;
   private long text;
   private long forged;
 
-  public SlotTallier(Bank bank, Intents intents) {
-    this.intents = intents;
+  public SlotTallier(Bank bank, Workload workload) {
+    this.workload = workload;
     hashKey = Hash.key(bank.seed());
   }
 
@@ -68,7 +68,7 @@ public final class SlotTallier {
     if (Keys.table(key) == Keys.RECEIPTS) {
       Receipt held = Receipt.read(values, i);
       reached += sign * fingerprint(hashKey, key, Receipt.reached(held));
-      forged += stored && !intents.allow(key, held) ? 1 : 0;
+      forged += stored && !workload.allow(key, held) ? 1 : 0;
     }
   }
 }

@@ -5,12 +5,12 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Values;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Tally;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,12 +49,12 @@ public final class Tallier {
   /** A range of the bank as it opens. */
   public static PieceTally opening(Bank bank, KeyRange range) {
     Tallier tallier = new Tallier(bank);
-    Values balances = new Values(2);
-    balances.add(Decimal.bytes(bank.total() / bank.accounts() + 1));
-    balances.add(Decimal.bytes(bank.total() / bank.accounts()));
-    long richer = bank.total() % bank.accounts();
-    for (long account = range.from(); account < Math.min(range.to(), bank.accounts()); account++) {
-      tallier.addRow(account, balances, account < richer ? 0 : 1);
+    for (long account = range.from(); account < bank.endIn(range); ) {
+      Values balance = new Values(1);
+      balance.add(Decimal.bytes(bank.openingBalance(account)));
+      for (long end = Math.min(bank.endOfEqualOpening(account), range.to()); account < end; ) {
+        tallier.addRow(account++, balance, 0);
+      }
     }
     return tallier.result();
   }
@@ -198,7 +198,7 @@ public final class Tallier {
 
   private long balance(long account, Values values, int i) {
     long balance = Decimal.read(values, i);
-    if (balance < 0 || account >= bank.accounts()) {
+    if (!bank.allows(account, balance)) {
       malformed++;
       return 0;
     }

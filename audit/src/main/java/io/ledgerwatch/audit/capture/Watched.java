@@ -1,9 +1,9 @@
 package io.ledgerwatch.audit.capture;
 
 import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Hash;
-import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -32,7 +32,7 @@ public final class Watched {
                 range -> LongStream.range(range.from(), range.to()).limit(OF_EACH_PARTITION));
     LongStream hottest =
         LongStream.range(0, Math.min(HOTTEST, bank.accounts()))
-            .map(new Intents(bank)::accountOfRank);
+            .map(new Workload(bank)::accountOfRank);
     return new Watched(LongStream.concat(first, hottest).sorted().distinct().toArray());
   }
 

@@ -4,9 +4,9 @@ import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyKind.History;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -171,7 +171,7 @@ public final class Copies {
         copy,
         given.ledger,
         new KnownAborts(given.ledger),
-        new Intents(given.bank),
+        new Workload(given.bank),
         given.slots,
         (transfer, position) -> given.notebook.isVerified(transfer, name, position));
   }

@@ -5,8 +5,8 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.workload.Bank;
 import java.math.BigDecimal;
 import java.util.concurrent.CompletableFuture;
 

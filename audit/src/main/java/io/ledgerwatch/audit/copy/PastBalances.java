@@ -1,8 +1,8 @@
 package io.ledgerwatch.audit.copy;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.workload.Bank;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

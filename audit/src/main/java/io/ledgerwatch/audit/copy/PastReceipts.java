@@ -1,10 +1,10 @@
 package io.ledgerwatch.audit.copy;
 
 import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,7 +24,7 @@ final class PastReceipts {
   /** Seconds of work, for one gap. */
   private static final int MAX_DRAWN = 1 << 24;
 
-  private final Intents intents;
+  private final Workload workload;
   private final int slots;
   private final Map<Long, Committed> streams = new HashMap<>();
 
@@ -40,7 +40,7 @@ final class PastReceipts {
   }
 
   PastReceipts(Bank bank, int slots) {
-    intents = new Intents(bank);
+    workload = new Workload(bank);
     this.slots = slots;
   }
 
@@ -73,13 +73,13 @@ final class PastReceipts {
   boolean isAsDrawn(long slot, Receipt receipt) {
     long stream = Streams.ofSlotKey(slot);
     return Streams.isSlotOf(slot, receipt.sequence(), slots)
-        && (receipt.fences() || receipt.equals(intents.draw(stream, receipt.sequence())));
+        && (receipt.fences() || receipt.equals(workload.draw(stream, receipt.sequence())));
   }
 
   /** Whether a worker could have written it, with any seed, any bank and a ring of any size. */
   static boolean fitsSomeRun(long slot, Receipt receipt) {
     return Streams.epoch(Streams.ofSlotKey(slot)) > 0
-        && (receipt.fences() || receipt.from() != receipt.to())
+        && (receipt.fences() || receipt.isWellFormed())
         && IntStream.iterate(Streams.MIN_SLOTS, ring -> ring <= Streams.MAX_SLOTS, ring -> 2 * ring)
             .anyMatch(ring -> Streams.isSlotOf(slot, receipt.sequence(), ring));
   }
@@ -122,7 +122,7 @@ final class PastReceipts {
     reached.forEach(
         (stream, end) ->
             LongStream.range(firstUnread(stream), end + slots)
-                .forEach(sequence -> each.accept(intents.draw(stream, sequence))));
+                .forEach(sequence -> each.accept(workload.draw(stream, sequence))));
     return true;
   }
 

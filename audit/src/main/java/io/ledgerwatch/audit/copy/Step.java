@@ -6,13 +6,13 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Decimal;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -62,7 +62,7 @@ record Step(
       Copy copy,
       Ledger ledger,
       KnownAborts aborts,
-      Intents intents,
+      Workload workload,
       int ring,
       BiPredicate<TransferId, Long> verifiedBy) {
     /** More turns than this in one step mean a damaged slot, not a history. */
@@ -100,7 +100,7 @@ record Step(
         return likeliest(after, through, turned, changes, suspects);
       }
       List<Receipt> drawn =
-          open.stream().map(id -> intents.draw(id.stream(), id.sequence())).toList();
+          open.stream().map(id -> workload.draw(id.stream(), id.sequence())).toList();
       if (mayCancel(drawn)) {
         throw noOutcome(open);
       }
@@ -126,10 +126,8 @@ record Step(
       List<Receipt> left = new ArrayList<>(transfers);
       for (boolean shrank = true; shrank; ) {
         Set<Long> credited =
-            left.stream()
-                .flatMap(one -> one.accounts().stream().skip(1))
-                .collect(Collectors.toSet());
-        shrank = left.removeIf(one -> !credited.contains(one.from()));
+            left.stream().flatMap(one -> one.credited().stream()).collect(Collectors.toSet());
+        shrank = left.removeIf(one -> !credited.containsAll(one.debited()));
       }
       return !left.isEmpty() || transfers.stream().anyMatch(Receipt::repeats);
     }
@@ -297,7 +295,7 @@ record Step(
       }
       Receipt last = turn.last();
       if (last != null && last.fences() && Receipt.reached(last) > turn.reached()) {
-        receipts.add(intents.draw(Streams.ofSlotKey(turn.slot()), Receipt.reached(last) - 1));
+        receipts.add(workload.draw(Streams.ofSlotKey(turn.slot()), Receipt.reached(last) - 1));
       }
       return receipts;
     }

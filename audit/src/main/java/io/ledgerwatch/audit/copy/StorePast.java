@@ -11,7 +11,6 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.Values;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Heartbeat;
@@ -19,6 +18,7 @@ import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -144,7 +144,7 @@ final class StorePast {
   }
 
   private boolean isUndecided(long key, Values values, int i) {
-    long balance = exact && !hasBarredAPass && key < bank.accounts() ? Decimal.read(values, i) : -1;
+    long balance = exact && !hasBarredAPass && bank.has(key) ? Decimal.read(values, i) : -1;
     return balance >= 0
         && !balances().surelyHad(key, balance)
         && !recent.surelyHad(key, balance)
@@ -397,7 +397,7 @@ final class StorePast {
 
   /** Notes a value, if a sound store could have it. */
   private boolean note(long key, Values values, int i) {
-    if (key < bank.accounts()) {
+    if (bank.has(key)) {
       long balance = Decimal.read(values, i);
       if (balance >= 0) {
         balances().had(key, balance);
@@ -438,7 +438,7 @@ final class StorePast {
   /** Whether a row is a balance that its account is known not to have had in the recent past. */
   synchronized boolean isNotRecent(long key, Values values, int i) {
     long balance = Decimal.read(values, i);
-    return key < bank.accounts()
+    return bank.has(key)
         && balance >= 0
         && balance != bank.openingBalance(key)
         && !recent.mayHaveHad(key, balance);
@@ -466,7 +466,7 @@ final class StorePast {
   }
 
   private boolean mayHaveHad(long key, Values values, int i) {
-    if (key < bank.accounts()) {
+    if (bank.has(key)) {
       long balance = Decimal.read(values, i);
       return balance >= 0 && balances().mayHaveHad(key, balance);
     }

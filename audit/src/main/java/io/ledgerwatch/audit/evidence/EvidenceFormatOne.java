@@ -2,7 +2,6 @@ package io.ledgerwatch.audit.evidence;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Dispute;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Streams;
@@ -12,6 +11,7 @@ import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,14 +1,14 @@
 package io.ledgerwatch.audit.evidence;
 
 import io.ledgerwatch.api.Mishaps;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Migration;
-import io.ledgerwatch.audit.Terms;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Terms;
 import java.util.List;
 import java.util.Map;
 import tools.jackson.core.StreamReadConstraints;

@@ -1,10 +1,10 @@
 package io.ledgerwatch.audit.evidence;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.Observation;
 import io.ledgerwatch.audit.judge.Exhibit.Source;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.ledgerwatch.audit.join;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Hash;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Receipts;
 import io.ledgerwatch.audit.capture.Weights;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -111,7 +111,7 @@ public final class Join {
   /** How many intents each stream had, at some time after a window's heartbeat. */
   private record Ends(long window, Map<Long, Long> intents) {}
 
-  private final Intents intents;
+  private final Workload workload;
   private final long hashKey;
   private final Long2ObjectHashMap<StreamJoin> streams = new Long2ObjectHashMap<>();
   private final Map<Long, Long> retired;
@@ -129,7 +129,7 @@ public final class Join {
   private List<TransferId> overdue = List.of();
 
   public Join(Bank bank, int ring, long window, State from) {
-    intents = new Intents(bank);
+    workload = new Workload(bank);
     hashKey = Hash.key(bank.seed());
     from.streams()
         .forEach((stream, floor) -> streams.put(stream, new StreamJoin(stream, floor, listener)));
@@ -295,7 +295,7 @@ public final class Join {
           stream.assume(sequence);
           rings.commit(stream.stream, sequence);
           transfers++;
-          weight = Weights.move(weight, hashKey, intents.draw(stream.stream, sequence));
+          weight = Weights.move(weight, hashKey, workload.draw(stream.stream, sequence));
         } else if (found.size() < room) {
           found.add(new TransferId(stream.stream, sequence));
         }

@@ -2,9 +2,9 @@ package io.ledgerwatch.audit.judge;
 
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
-import io.ledgerwatch.audit.Legs;
 import io.ledgerwatch.audit.LostAmounts;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.workload.Operation;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +56,7 @@ public record Anomaly(
         accounts.isEmpty()
             ? transfers.stream().flatMap(one -> one.accounts().stream())
             : accounts.stream().map(Finding.Account::account);
-    return all.limit(Legs.MOST)
+    return all.limit(Operation.MOST_LEGS)
         .map(account -> new AccountAt(account, badAt == Finding.UNBOUNDED ? goodThrough : badAt))
         .toList();
   }

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.ledgerwatch.api.CheckRows;
 import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.api.Snapshots;
-import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Dispute;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
@@ -14,6 +14,7 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -646,7 +647,7 @@ public sealed interface Exhibit {
     }
 
     public boolean isOf(Bank bank) {
-      return accounts == bank.accounts() && sum.equals(Long.toString(bank.total()));
+      return bank.conserves(accounts, Decimal.read(sum));
     }
 
     @Override

@@ -1,16 +1,16 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.List;
 
 /** The one place that decides what is a violation and who is to blame. It sees only the exhibit. */
 public final class Judge {
   private final Setting setting;
-  private final Intents intents;
+  private final Workload workload;
 
   public Judge(Setting setting) {
     this.setting = setting;
-    this.intents = new Intents(setting.bank());
+    this.workload = new Workload(setting.bank());
   }
 
   public Setting setting() {
@@ -22,7 +22,7 @@ public final class Judge {
     if (exhibit instanceof Exhibit.Step step) {
       return StepRule.anomalies(setting.bank(), step);
     } else if (exhibit instanceof Exhibit.Placement placement) {
-      return new PlacementRule(setting, intents, placement).anomalies();
+      return new PlacementRule(setting, workload, placement).anomalies();
     } else if (exhibit instanceof Exhibit.Row row) {
       return RowRule.anomalies(setting, row);
     } else if (exhibit instanceof Exhibit.Paths paths) {
@@ -32,7 +32,7 @@ public final class Judge {
     } else if (exhibit instanceof Exhibit.Dropped dropped) {
       return DropRule.anomalies(dropped);
     } else if (exhibit instanceof Exhibit.Stored stored) {
-      return StoredRule.anomalies(intents, stored);
+      return StoredRule.anomalies(workload, stored);
     } else if (exhibit instanceof Exhibit.Slots slots) {
       return StoredRule.anomalies(slots);
     } else if (exhibit instanceof Exhibit.Listing listing) {

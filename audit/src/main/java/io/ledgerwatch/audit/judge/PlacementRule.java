@@ -2,7 +2,6 @@ package io.ledgerwatch.audit.judge;
 
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
@@ -12,6 +11,7 @@ import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Exhibit.Placement;
 import io.ledgerwatch.audit.judge.Exhibit.Shown;
 import io.ledgerwatch.audit.judge.Exhibit.Write;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,14 +34,14 @@ final class PlacementRule {
   private final Transfer transfer;
   private final List<Anomaly> anomalies = new ArrayList<>();
 
-  PlacementRule(Setting setting, Intents intents, Placement exhibit) {
+  PlacementRule(Setting setting, Workload workload, Placement exhibit) {
     this.setting = setting;
     this.exhibit = exhibit;
     TransferId id = exhibit.id();
     transfer =
         Objects.requireNonNullElseGet(
             exhibit.logged(),
-            () -> Transfer.unknown(id.stream(), intents.draw(id.stream(), id.sequence())));
+            () -> Transfer.unknown(id.stream(), workload.draw(id.stream(), id.sequence())));
   }
 
   List<Anomaly> anomalies() {

@@ -1,13 +1,13 @@
 package io.ledgerwatch.audit.judge;
 
 import io.ledgerwatch.api.Mishaps;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;

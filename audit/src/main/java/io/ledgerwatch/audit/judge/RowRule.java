@@ -1,12 +1,12 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.judge.Exhibit.Observation;
 import io.ledgerwatch.audit.judge.Exhibit.Row;
 import io.ledgerwatch.audit.judge.Exhibit.Source;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,8 +76,7 @@ final class RowRule {
   }
 
   private static List<Anomaly> opening(Bank bank, Row row, Observation read) {
-    String right =
-        row.key() < bank.accounts() ? Long.toString(bank.openingBalance(row.key())) : null;
+    String right = bank.has(row.key()) ? Long.toString(bank.openingBalance(row.key())) : null;
     if (Objects.equals(read.value(), right)) {
       return List.of();
     }

@@ -1,7 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.List;
 
 /**

@@ -3,9 +3,9 @@ package io.ledgerwatch.audit.judge;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
-import io.ledgerwatch.audit.Legs;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.workload.Operation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -177,7 +177,7 @@ final class SlotEffects {
     Anomaly anomaly = entry.getKey();
     if (!(entry.getValue().exhibit() instanceof Exhibit.Step step)
         || (anomaly.kind() != Kind.STRAY_WRITE && anomaly.kind() != Kind.MISSING_LEG)
-        || anomaly.accounts().size() > Legs.MOST) {
+        || anomaly.accounts().size() > Operation.MOST_LEGS) {
       return Optional.empty();
     }
     Map<Long, Long> moved = new HashMap<>();

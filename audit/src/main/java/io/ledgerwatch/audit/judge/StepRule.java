@@ -1,18 +1,18 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
-import io.ledgerwatch.audit.Terms;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Exhibit.Grain;
 import io.ledgerwatch.audit.judge.Exhibit.Peer;
 import io.ledgerwatch.audit.judge.Exhibit.Step;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Terms;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -218,12 +218,12 @@ final class StepRule {
     Set<Long> repeated =
         transfers.stream()
             .filter(Transfer::repeats)
-            .flatMap(one -> Stream.of(one.from(), one.to()))
+            .flatMap(one -> one.parties().stream())
             .collect(Collectors.toSet());
     return wrong.stream().anyMatch(net -> net.moved() < net.receipted && repeated.contains(net.key))
         && wrong.stream().anyMatch(net -> net.moved() > net.receipted)
         && wrong.stream()
-            .allMatch(net -> repeated.contains(net.key) || net.key < terms.feeAccounts());
+            .allMatch(net -> repeated.contains(net.key) || terms.collectsFees(net.key));
   }
 
   private static List<Change> held(Step step, long key) {

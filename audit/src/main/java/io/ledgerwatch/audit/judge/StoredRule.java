@@ -1,9 +1,9 @@
 package io.ledgerwatch.audit.judge;
 
 import io.ledgerwatch.api.Keys;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +16,8 @@ public final class StoredRule {
   private StoredRule() {}
 
   /** Whether a row is a slot, and holds neither a fence nor a transfer that its stream draws. */
-  public static boolean isForged(Intents intents, long key, @Nullable String value) {
-    return Text.isSlot(key) && value != null && !intents.allow(key, Text.receipt(key, value));
+  public static boolean isForged(Workload workload, long key, @Nullable String value) {
+    return Text.isSlot(key) && value != null && !workload.allow(key, Text.receipt(key, value));
   }
 
   static List<Anomaly> anomalies(Exhibit.Slots slots) {
@@ -33,12 +33,12 @@ public final class StoredRule {
                 "Its receipts are not those that the commits left, and no copy or record is left that shows which. Those rows hold no money."));
   }
 
-  static List<Anomaly> anomalies(Intents intents, Exhibit.Stored row) {
+  static List<Anomaly> anomalies(Workload workload, Exhibit.Stored row) {
     String remark;
     if (row.witness() != null && !Objects.equals(row.held(), row.witnessed())) {
       String witness = row.witness().equals(row.copy()) ? "its own history" : row.witness();
       remark = "where %s has %s".formatted(witness, WrongReads.Row.quote(row.witnessed()));
-    } else if (isForged(intents, row.key(), row.held())) {
+    } else if (isForged(workload, row.key(), row.held())) {
       remark = "which no worker wrote";
     } else {
       return List.of();

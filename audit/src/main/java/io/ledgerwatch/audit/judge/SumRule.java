@@ -1,9 +1,9 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;

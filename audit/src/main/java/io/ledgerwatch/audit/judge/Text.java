@@ -2,11 +2,11 @@ package io.ledgerwatch.audit.judge;
 
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Values;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.workload.Bank;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ public final class Text {
     if (!isAccount(key)) {
       return true;
     }
-    return key < bank.accounts() ? balance(text) != Decimal.MALFORMED : text == null;
+    return text == null ? !bank.has(key) : bank.allows(key, balance(text));
   }
 
   public static long balance(@Nullable String text) {

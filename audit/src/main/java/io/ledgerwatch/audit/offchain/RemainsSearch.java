@@ -1,7 +1,6 @@
 package io.ledgerwatch.audit.offchain;
 
 import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Ledger;
@@ -13,6 +12,7 @@ import io.ledgerwatch.audit.capture.Weights;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;

@@ -1,9 +1,7 @@
 package io.ledgerwatch.audit.offchain;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Hash;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
@@ -15,6 +13,8 @@ import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.join.RecentReceipts;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,10 +101,10 @@ public record SurvivorSearch(
       past.forEach(place -> unplaced.remove(place.id()));
       unplaced.values().forEach(one -> errors.keySet().removeAll(one.accounts()));
     }
-    Intents intents = new Intents(bank);
+    Workload workload = new Workload(bank);
     for (RecentReceipts.Place place : past) {
       if (!errors.isEmpty() && place.position() < lostAt && log.isKept(copy, place.id())) {
-        Receipt it = intents.draw(place.id().stream(), place.id().sequence());
+        Receipt it = workload.draw(place.id().stream(), place.id().sequence());
         it.forEachLeg(
             (account, move) ->
                 errors.computeIfPresent(account, (key, by) -> by == -move ? null : by + move));

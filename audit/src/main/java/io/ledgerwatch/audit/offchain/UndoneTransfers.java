@@ -1,6 +1,5 @@
 package io.ledgerwatch.audit.offchain;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
@@ -9,6 +8,7 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Weights;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

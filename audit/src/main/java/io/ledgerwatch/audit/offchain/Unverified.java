@@ -1,9 +1,7 @@
 package io.ledgerwatch.audit.offchain;
 
 import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Dispute;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
@@ -12,6 +10,8 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +32,7 @@ public final class Unverified {
   /** One transfer, and its state as {@link Ledger.Outcomes} gives it. */
   record Logged(TransferId id, byte state, long position) {}
 
-  private final Intents intents;
+  private final Workload workload;
   private final int slots;
   private final Join.State verified;
   private final Ledger.Page page;
@@ -40,14 +40,14 @@ public final class Unverified {
   private final List<Logged> passed;
 
   private Unverified(
-      Intents intents,
+      Workload workload,
       int slots,
       Join.State verified,
       Ledger.Page page,
       Set<TransferId> toldLate,
       List<Logged> passed) {
     this.passed = passed;
-    this.intents = intents;
+    this.workload = workload;
     this.toldLate = toldLate;
     this.slots = slots;
     this.verified = verified;
@@ -68,7 +68,7 @@ public final class Unverified {
                 page.whole() && page.streams().stream().noneMatch(trimmed)
                     ? Optional.of(
                         new Unverified(
-                            new Intents(bank), slots, verified, page, Set.of(), List.of()))
+                            new Workload(bank), slots, verified, page, Set.of(), List.of()))
                     : Optional.empty());
   }
 
@@ -80,7 +80,7 @@ public final class Unverified {
             .filter(one -> one.outcome() == Outcome.COMMITTED)
             .map(TransferId::of)
             .collect(Collectors.toSet());
-    return new Unverified(intents, slots, verified, page, told, passed);
+    return new Unverified(workload, slots, verified, page, told, passed);
   }
 
   /**
@@ -105,7 +105,7 @@ public final class Unverified {
             .filter(id -> id.sequence() < floors.getOrDefault(id.stream(), 0L))
             .map(id -> new Logged(id, Ledger.Outcomes.ABORTED, 0))
             .toList();
-    return new Unverified(intents, slots, verified, page, toldLate, kept);
+    return new Unverified(workload, slots, verified, page, toldLate, kept);
   }
 
   /** For each stream, the sequence number below which all is verified. */
@@ -182,7 +182,7 @@ public final class Unverified {
   }
 
   Transfer transfer(Logged one) {
-    Receipt intent = intents.draw(one.id.stream(), one.id.sequence());
+    Receipt intent = workload.draw(one.id.stream(), one.id.sequence());
     Outcome outcome =
         one.state == Ledger.Outcomes.OPEN
             ? Outcome.UNKNOWN

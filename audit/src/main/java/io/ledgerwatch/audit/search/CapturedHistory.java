@@ -2,7 +2,6 @@ package io.ledgerwatch.audit.search;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Receipt;
@@ -11,6 +10,7 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -156,7 +156,7 @@ public final class CapturedHistory {
       Receipt receipt = receipt(i);
       long is = Text.isAccount(key) ? Decimal.read(changes.after(), i) : 0;
       if (is < 0
-          || (Text.isAccount(key) && key >= bank.accounts())
+          || (Text.isAccount(key) && !bank.has(key))
           || (Text.isSlot(key) && Receipt.read(changes.after(), i) == null)) {
         malformed.computeIfAbsent(own(i), none -> new TreeSet<>()).add(key);
       } else if (Text.isAccount(key)) {

@@ -1,7 +1,6 @@
 package io.ledgerwatch.audit.search;
 
 import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Tally;
@@ -9,6 +8,7 @@ import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Tallier;
 import io.ledgerwatch.audit.capture.Weights;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;

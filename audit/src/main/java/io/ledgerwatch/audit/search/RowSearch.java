@@ -139,7 +139,7 @@ public final class RowSearch {
   public static List<Exhibit.Row> wrongAtOpening(
       Judge judge, Scale scale, Piece piece, Capture snapshot, int most) {
     Map<Long, String> is = values(snapshot);
-    long end = Math.min(piece.range().to(), judge.setting().bank().accounts());
+    long end = judge.setting().bank().endIn(piece.range());
     return Stream.concat(
             LongStream.range(piece.range().from(), end).boxed(),
             is.keySet().stream().filter(key -> key >= end))

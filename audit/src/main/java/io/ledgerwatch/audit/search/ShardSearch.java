@@ -1,8 +1,6 @@
 package io.ledgerwatch.audit.search;
 
 import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
@@ -11,6 +9,8 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.join.RecentReceipts;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -27,10 +27,10 @@ public final class ShardSearch {
   /** Takes what every shard still has of a stretch, and the transfers that were seen there. */
   public ShardSearch(Bank bank, int slots, List<Changes> applied, List<RecentReceipts.Place> seen) {
     this.slots = slots;
-    Intents intents = new Intents(bank);
+    Workload workload = new Workload(bank);
     for (RecentReceipts.Place place : seen) {
       TransferId id = place.id();
-      add(place.position(), id.stream(), intents.draw(id.stream(), id.sequence()));
+      add(place.position(), id.stream(), workload.draw(id.stream(), id.sequence()));
     }
     for (Changes changes : applied) {
       for (int i = 0; i < changes.size(); i++) {

@@ -1,6 +1,5 @@
 package io.ledgerwatch.audit.search;
 
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.SlotTallier;
@@ -8,6 +7,7 @@ import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.StoredRule;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param members the copies that are no followers
  */
-public record SlotSearch(Intents intents, Collection<String> members) {
+public record SlotSearch(Workload workload, Collection<String> members) {
   /** A wrong row, and the copy that has it otherwise, if one does. */
   public record Wrong(
       String copy,
@@ -43,7 +43,7 @@ public record SlotSearch(Intents intents, Collection<String> members) {
 
   /** Whether more is wrong than a fence or a marker. */
   public boolean isOfAReceipt(Wrong row) {
-    return StoredRule.isForged(intents, row.key, row.held)
+    return StoredRule.isForged(workload, row.key, row.held)
         || reached(row.key, row.held) != reached(row.key, row.witnessed);
   }
 
@@ -114,7 +114,7 @@ public record SlotSearch(Intents intents, Collection<String> members) {
             .thenComparingLong(copy -> votes(values, values.get(copy)));
     List<String> genuine =
         values.keySet().stream()
-            .filter(copy -> !StoredRule.isForged(intents, key, values.get(copy)))
+            .filter(copy -> !StoredRule.isForged(workload, key, values.get(copy)))
             .toList();
     List<Wrong> wrong = new ArrayList<>();
     values.forEach(
@@ -144,7 +144,7 @@ public record SlotSearch(Intents intents, Collection<String> members) {
       long key, String copy, @Nullable String held, String other, @Nullable String theirs) {
     boolean byText =
         (members.contains(copy) && members.contains(other))
-            || StoredRule.isForged(intents, key, held);
+            || StoredRule.isForged(workload, key, held);
     return byText ? !Objects.equals(held, theirs) : reached(key, held) != reached(key, theirs);
   }
 

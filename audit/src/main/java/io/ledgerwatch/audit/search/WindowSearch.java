@@ -1,6 +1,5 @@
 package io.ledgerwatch.audit.search;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
@@ -10,6 +9,7 @@ import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Exhibit.Grain;
 import io.ledgerwatch.audit.judge.Exhibit.Peer;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Tally;
+import io.ledgerwatch.audit.workload.Bank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

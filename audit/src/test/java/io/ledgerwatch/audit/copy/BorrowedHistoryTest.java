@@ -9,7 +9,7 @@ import io.ledgerwatch.api.CopyKind.History;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -129,7 +129,7 @@ class BorrowedHistoryTest {
 
   @Test
   void aWrongWriteThatHealsIsFoundInTheCopysOwnHistory() {
-    long hot = new Intents(Source.BANK).accountOfRank(0);
+    long hot = new Workload(Source.BANK).accountOfRank(0);
     for (int seed = 0; seed < 20; seed++) {
       Model model = new Model(seed, 512, MIRROR);
       Pipeline pipeline = new Pipeline(model, 0, false);

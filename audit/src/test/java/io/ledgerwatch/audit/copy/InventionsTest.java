@@ -9,10 +9,10 @@ import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +28,8 @@ import org.junit.jupiter.api.Test;
 class InventionsTest {
   private static final CopyKind ROWS = new CopyKind(CopyKind.History.NONE, false, false, true);
   private static final CopyKind MIRROR = new CopyKind(CopyKind.History.OWN, true, false, true);
-  private static final long HOT = new Intents(Source.BANK).accountOfRank(0);
-  private static final long QUIET = new Intents(Source.BANK).accountOfRank(299);
+  private static final long HOT = new Workload(Source.BANK).accountOfRank(0);
+  private static final long QUIET = new Workload(Source.BANK).accountOfRank(299);
 
   /** A balance of an earlier run, which the copy's history still has. */
   private static final String LEFTOVER = "777777";
@@ -198,7 +198,7 @@ class InventionsTest {
   void aReceiptOfAStreamThatNeitherTheStoreNorTheLogHasIsAnEarlierRuns() {
     long stream = Streams.id(1, 2026);
     long slot = Streams.slotKey(stream, 50, 512);
-    String receipt = new Intents(Source.BANK).draw(stream, 50).text();
+    String receipt = new Workload(Source.BANK).draw(stream, 50).text();
     for (CopyKind kind : List.of(MIRROR, ROWS)) {
       start(15, kind);
       model.write(slot, receipt);
@@ -247,7 +247,8 @@ class InventionsTest {
   void aReceiptThatIsAsDrawnExcusesNoOtherOfItsStream() {
     long stream = Streams.id(1, 2026);
     start(15, MIRROR);
-    model.write(Streams.slotKey(stream, 50, 512), new Intents(Source.BANK).draw(stream, 50).text());
+    model.write(
+        Streams.slotKey(stream, 50, 512), new Workload(Source.BANK).draw(stream, 50).text());
     assertThat(found()).isEmpty();
     model.write(Streams.slotKey(stream, 5, 512), "5 1 2 3");
     model.write(Streams.slotKey(stream, 6, 512), "six");

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class OrderedWritesTest {
   private static final CopyKind MIRROR =
       new CopyKind(CopyKind.History.OWN, true, false, true, true);
-  private static final long QUIET = new Intents(Source.BANK).accountOfRank(40);
+  private static final long QUIET = new Workload(Source.BANK).accountOfRank(40);
 
   private Model model;
   private Store store;
@@ -94,7 +94,7 @@ class OrderedWritesTest {
     for (int seed = 0; seed < 8; seed++) {
       start(seed);
       int rank = seed % 2 == 0 ? 0 : 40;
-      long key = new Intents(Source.BANK).accountOfRank(rank);
+      long key = new Workload(Source.BANK).accountOfRank(rank);
       model.source.loaded = false;
       model.clock.pass(300 + 40 * seed);
       sink =

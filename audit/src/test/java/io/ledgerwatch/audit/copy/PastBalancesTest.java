@@ -2,9 +2,9 @@ package io.ledgerwatch.audit.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,7 +23,7 @@ class PastBalancesTest {
       for (int most : List.of(3, 40, 1000)) {
         Bank bank = new Bank(accounts + most, accounts, 1000 * accounts, 0.9, most);
         Random random = new Random(bank.seed());
-        Intents intents = new Intents(bank);
+        Workload workload = new Workload(bank);
         PastBalances past = new PastBalances(bank);
         Map<Long, Long> now = new HashMap<>();
         List<Map.Entry<Long, Long>> had = new ArrayList<>();
@@ -31,10 +31,10 @@ class PastBalancesTest {
           boolean gap = stream % 2 == 1;
           // In a gap the transfers are drawn in another order than that of their commits.
           for (int i = 999; gap && i >= 0; i--) {
-            past.widen(intents.draw(stream, i));
+            past.widen(workload.draw(stream, i));
           }
           for (int i = 0; i < 1000; i++) {
-            Receipt one = intents.draw(stream, i);
+            Receipt one = workload.draw(stream, i);
             if (random.nextInt(4) > 0 && now.getOrDefault(one.from(), 1000L) >= one.amount()) {
               for (long account : List.of(one.from(), one.to())) {
                 long by = account == one.to() ? one.amount() : -one.amount();

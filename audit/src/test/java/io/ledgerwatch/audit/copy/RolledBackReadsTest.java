@@ -10,7 +10,7 @@ import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -60,7 +60,7 @@ class RolledBackReadsTest {
             .as("seed %d", seed)
             .contains(model.source.at(heartbeat));
         long newest = model.source.newest();
-        long[] keys = {5, Source.HEARTBEAT, 301, new Intents(Source.BANK).accountOfRank(0), 5};
+        long[] keys = {5, Source.HEARTBEAT, 301, new Workload(Source.BANK).accountOfRank(0), 5};
         Rows rows = model.clock.ask(() -> store.read(COPY, newest, keys)).orElseThrow();
         assertThat(rows.keys().toArray()).isEqualTo(keys);
         for (int i = 0; i < keys.length; i++) {
@@ -104,7 +104,7 @@ class RolledBackReadsTest {
 
   @Test
   void damageStaysVisibleWhileTransfersGoOnOverIt() {
-    long hot = new Intents(Source.BANK).accountOfRank(0);
+    long hot = new Workload(Source.BANK).accountOfRank(0);
     for (int seed = 0; seed < 6; seed++) {
       Model model = model(seed);
       model.skips =

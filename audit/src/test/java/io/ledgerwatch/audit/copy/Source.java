@@ -2,13 +2,13 @@ package io.ledgerwatch.audit.copy;
 
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Values;
-import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -50,7 +50,7 @@ final class Source implements Ledger {
   final NavigableMap<Long, String> rows = new TreeMap<>();
 
   private final Clock clock;
-  private final Intents intents = new Intents(BANK);
+  private final Workload workload = new Workload(BANK);
   private final Map<Long, NavigableMap<Long, String>> versions = new TreeMap<>();
   private final long[] next = new long[4];
   private long position = 1;
@@ -141,7 +141,7 @@ final class Source implements Ledger {
   private void transfer() {
     int worker = clock.random.nextInt(next.length);
     long stream = Streams.id(worker, 0);
-    Receipt receipt = intents.draw(stream, next[worker]);
+    Receipt receipt = workload.draw(stream, next[worker]);
     long slot = Streams.slotKey(stream, receipt.sequence(), ring);
     if (!loaded || locked.contains(slot)) {
       return;

@@ -7,9 +7,9 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Tallier;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -153,7 +153,7 @@ class UngroupedTest {
             follower,
             model.source,
             new KnownAborts(model.source),
-            new Intents(Source.BANK),
+            new Workload(Source.BANK),
             model.source.ring,
             (transfer, position) -> false);
     long newest = follower.newest().join();

@@ -6,11 +6,11 @@ import static io.ledgerwatch.audit.Ledger.Outcomes.OPEN;
 import static io.ledgerwatch.audit.Ledger.Outcomes.SETTLED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Ledger.Outcomes;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Receipts;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -2,13 +2,13 @@ package io.ledgerwatch.audit.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Hash;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Ledger.Outcomes;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Receipts;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** Holds the join against a plain list of transfers, under any pace of the log and of the copy. */
 class JoinTest {
   private static final Bank BANK = new Bank(3, 50, 5000, 0, 5);
-  private static final Intents INTENTS = new Intents(BANK);
+  private static final Workload INTENTS = new Workload(BANK);
   private static final int WINDOWS = 30;
   private static final int STREAMS = 3;
 

@@ -3,7 +3,6 @@ package io.ledgerwatch.audit.judge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Ledger;
@@ -14,6 +13,7 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Receipts;
 import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.audit.workload.Bank;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;

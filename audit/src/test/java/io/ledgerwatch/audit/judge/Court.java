@@ -3,12 +3,12 @@ package io.ledgerwatch.audit.judge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Keys;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

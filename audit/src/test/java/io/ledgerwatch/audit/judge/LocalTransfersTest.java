@@ -3,11 +3,11 @@ package io.ledgerwatch.audit.judge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Mishaps;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;

@@ -2,11 +2,11 @@ package io.ledgerwatch.audit.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.LostAmounts;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
@@ -16,6 +15,7 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.search.CapturedHistory;
 import io.ledgerwatch.audit.search.WindowSearch;
+import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;

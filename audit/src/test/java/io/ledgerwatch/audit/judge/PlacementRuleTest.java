@@ -2,15 +2,15 @@ package io.ledgerwatch.audit.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Exhibit.Shown;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
@@ -109,14 +109,14 @@ class PlacementRuleTest {
     Judge withFollower =
         new Judge(
             new Setting(bank, List.of("a", "b", "c"), false, true, List.of(), 256, List.of("c")));
-    String receipt = new Intents(bank).draw(1, 0).text();
+    String receipt = new Workload(bank).draw(1, 0).text();
     Change slot = new Change(9, Streams.slotKey(1, 0, 256), null, receipt);
     Shown follower = new Shown("c", false, 10, List.of(new Exhibit.Write(9, 9, slot)), List.of());
     List<Shown> copies = List.of(lacking("a", "100"), lacking("b", "100"), follower);
     assertThat(withFollower.anomalies(new Exhibit.Placement(new TransferId(1, 0), null, copies)))
         .singleElement()
         .satisfies(one -> assertThat(one.copies()).containsExactly("c"));
-    Transfer logged = Transfer.unknown(1, new Intents(bank).draw(1, 0));
+    Transfer logged = Transfer.unknown(1, new Workload(bank).draw(1, 0));
     assertThat(withFollower.anomalies(new Exhibit.Placement(new TransferId(1, 0), logged, copies)))
         .flatMap(Anomaly::copies)
         .containsExactly("a", "b");

@@ -2,7 +2,6 @@ package io.ledgerwatch.audit.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
@@ -15,6 +14,7 @@ import io.ledgerwatch.audit.judge.Exhibit.Peer;
 import io.ledgerwatch.audit.judge.Exhibit.Shown;
 import io.ledgerwatch.audit.judge.Exhibit.Source;
 import io.ledgerwatch.audit.judge.Exhibit.Step;
+import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,6 @@ package io.ledgerwatch.audit.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
@@ -11,6 +10,7 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

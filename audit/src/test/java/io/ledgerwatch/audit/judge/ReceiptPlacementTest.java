@@ -12,12 +12,12 @@ import static io.ledgerwatch.audit.judge.Court.ruling;
 import static io.ledgerwatch.audit.judge.Court.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Exhibit.Shown;
 import io.ledgerwatch.audit.judge.Exhibit.Write;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -100,7 +100,7 @@ class ReceiptPlacementTest {
 
   @Test
   void aFollowerAloneIsBelievedOnlyWithTheLogOrWithMostMembersAway() {
-    Transfer drawn = Transfer.unknown(STREAM, new Intents(BANK).draw(STREAM, 70));
+    Transfer drawn = Transfer.unknown(STREAM, new Workload(BANK).draw(STREAM, 70));
     Write write = new Write(50, 50, new Change(50, SLOT, null, drawn.receipt().text()));
     Shown follower = shown("follower", true, 60, write);
 

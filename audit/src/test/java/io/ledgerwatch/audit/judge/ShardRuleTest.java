@@ -3,10 +3,8 @@ package io.ledgerwatch.audit.judge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
@@ -14,6 +12,8 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.join.RecentReceipts;
 import io.ledgerwatch.audit.search.ShardSearch;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
@@ -146,7 +146,7 @@ class ShardRuleTest {
   private static Transfer transfer(long sequence) {
     return Transfer.of(
         STREAM,
-        new Intents(SETTING.bank()).draw(STREAM, sequence),
+        new Workload(SETTING.bank()).draw(STREAM, sequence),
         Outcome.COMMITTED,
         100 + sequence,
         false);

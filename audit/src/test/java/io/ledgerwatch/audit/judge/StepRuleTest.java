@@ -10,13 +10,13 @@ import static io.ledgerwatch.audit.judge.Court.ruling;
 import static io.ledgerwatch.audit.judge.Court.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Kind;
-import io.ledgerwatch.audit.Terms;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Exhibit.Grain;
 import io.ledgerwatch.audit.judge.Exhibit.Peer;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Terms;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

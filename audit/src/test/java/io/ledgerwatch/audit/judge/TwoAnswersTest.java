@@ -14,11 +14,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Snapshots.Mismatch;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Exhibit.Grain;
+import io.ledgerwatch.audit.workload.Workload;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -80,7 +80,7 @@ class TwoAnswersTest {
 
   @Test
   void aSlotHoldsWhatItsWitnessHasAndWhatAWorkerDrew() {
-    String drawn = new Intents(BANK).draw(STREAM, 70).text();
+    String drawn = new Workload(BANK).draw(STREAM, 70).text();
 
     assertThat(ruling(stored(SLOT, drawn, true, null, null))).isEmpty();
     assertThat(ruling(stored(SLOT, null, true, "a", null))).isEmpty();

@@ -2,7 +2,6 @@ package io.ledgerwatch.audit.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Outcome;
@@ -11,6 +10,7 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Exhibit.Grain;
 import io.ledgerwatch.audit.judge.Exhibit.Peer;
+import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

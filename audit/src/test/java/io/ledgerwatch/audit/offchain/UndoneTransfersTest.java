@@ -2,7 +2,6 @@ package io.ledgerwatch.audit.offchain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Outcome;
@@ -12,6 +11,7 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.capture.Weights;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

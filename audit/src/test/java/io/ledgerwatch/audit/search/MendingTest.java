@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Tallier;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

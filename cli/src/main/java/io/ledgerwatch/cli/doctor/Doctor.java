@@ -8,7 +8,7 @@ import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Style;
-import io.ledgerwatch.audit.Terms;
+import io.ledgerwatch.audit.workload.Terms;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Decimal;
-import io.ledgerwatch.audit.Terms;
+import io.ledgerwatch.audit.workload.Terms;
 import java.util.List;
 import java.util.Optional;
 

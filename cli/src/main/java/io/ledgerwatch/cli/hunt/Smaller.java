@@ -1,6 +1,6 @@
 package io.ledgerwatch.cli.hunt;
 
-import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.report.AppliedFault;
 import io.ledgerwatch.report.Reporter;

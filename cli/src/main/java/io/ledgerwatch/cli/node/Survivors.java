@@ -1,9 +1,9 @@
 package io.ledgerwatch.cli.node;
 
-import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.facts.FactFiles;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Saved;
@@ -68,10 +68,10 @@ public final class Survivors {
 
   /** The same of one node. One that is neither a worker nor a log node knows nothing. */
   public static List<Testimony> testimony(Path dataDir, Bank bank) {
-    Intents intents = new Intents(bank);
-    List<Testimony> all = new ArrayList<>(ReplyBook.read(new ReplyFile(dataDir), intents));
+    Workload workload = new Workload(bank);
+    List<Testimony> all = new ArrayList<>(ReplyBook.read(new ReplyFile(dataDir), workload));
     try {
-      all.addAll(LogMarks.read(new FileDisk(dataDir), intents));
+      all.addAll(LogMarks.read(new FileDisk(dataDir), workload));
     } catch (IOException e) {
       LOG.warn("Going on without the intent log in {}: {}", dataDir, e.toString());
     }
@@ -92,7 +92,7 @@ public final class Survivors {
         what = "replies";
         new ReplyFile(dir).read();
         what = "intent log";
-        LogMarks.read(new FileDisk(dir), new Intents(bank));
+        LogMarks.read(new FileDisk(dir), new Workload(bank));
       } catch (IOException e) {
         reasons.add(
             new Reason(

@@ -1,8 +1,8 @@
 package io.ledgerwatch.cli.plan;
 
 import io.ledgerwatch.api.Style;
-import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.audit.Terms;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Terms;
 import io.ledgerwatch.harness.time.Spans;
 import io.ledgerwatch.report.Objectives;
 import java.time.Duration;

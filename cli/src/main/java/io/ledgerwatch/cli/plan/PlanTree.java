@@ -2,7 +2,7 @@ package io.ledgerwatch.cli.plan;
 
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.kit.Options;
-import io.ledgerwatch.audit.Terms;
+import io.ledgerwatch.audit.workload.Terms;
 import io.ledgerwatch.report.Objectives;
 import io.ledgerwatch.wire.Json;
 import io.ledgerwatch.wire.Tls;

@@ -3,7 +3,6 @@ package io.ledgerwatch.cli.store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.audit.Finding;
-import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.report.Words;
 import java.util.List;
 import java.util.Objects;
@@ -32,7 +31,7 @@ public record Lookups(StoreAdapter adapter, Supplier<StoreSettings> latest) {
     // A commit that is missing leaves no wrong account, so its transfer's are shown.
     Stream<Long> accounts =
         finding.accounts().isEmpty()
-            ? finding.transfers().stream().map(Transfer::from)
+            ? finding.transfers().stream().map(transfer -> transfer.parties().get(0))
             : finding.accounts().stream().map(Finding.Account::account);
     return accounts
         .flatMap(

@@ -16,7 +16,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.audit.Terms;
+import io.ledgerwatch.audit.workload.Terms;
 import io.ledgerwatch.cli.adapter.AdapterLoader;
 import io.ledgerwatch.cli.doctor.Doctor;
 import java.nio.file.Files;

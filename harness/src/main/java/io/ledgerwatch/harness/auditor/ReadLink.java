@@ -2,7 +2,6 @@ package io.ledgerwatch.harness.auditor;
 
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
@@ -11,6 +10,7 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.copy.EarlierSlots;
 import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.facts.Duty;
 import io.ledgerwatch.harness.facts.FactKeeper;

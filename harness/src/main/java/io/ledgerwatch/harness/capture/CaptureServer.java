@@ -8,9 +8,7 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Hash;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
@@ -23,6 +21,8 @@ import io.ledgerwatch.audit.capture.Versions;
 import io.ledgerwatch.audit.capture.Watched;
 import io.ledgerwatch.audit.copy.ConcurrencyLimit;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.Cells;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.RunSpec;
@@ -62,7 +62,7 @@ public final class CaptureServer {
   private record Asked(Piece piece, long cell) {}
 
   private final Bank bank;
-  private final Intents intents;
+  private final Workload workload;
   private final int slots;
   private final Cells cells;
   private final Map<String, ConcurrencyLimit> scans = new ConcurrentHashMap<>();
@@ -93,7 +93,7 @@ public final class CaptureServer {
     layout = new Layout(store, spec.bank());
     this.watched = watched;
     bank = spec.bank();
-    intents = new Intents(bank);
+    workload = new Workload(bank);
     slots = spec.slots();
     cells = new Cells(spec);
     this.store = store;
@@ -226,7 +226,7 @@ public final class CaptureServer {
 
   private PieceTally tallyOf(Capture capture, Watched spelledOut, boolean accounts) {
     Tallier tallier = new Tallier(bank, spelledOut);
-    SlotTallier others = new SlotTallier(bank, intents);
+    SlotTallier others = new SlotTallier(bank, workload);
     capture.rows().forEach(accounts ? tallier::add : others::add);
     for (Changes page : capture.changes()) {
       tallier.add(page);
@@ -367,7 +367,7 @@ public final class CaptureServer {
   private CompletableFuture<Void> scan(Piece piece, Consumer<Rows> pages) {
     Supplier<CompletableFuture<Void>> scan =
         () -> store.scan(piece.copy(), piece.through(), piece.range(), pages);
-    long accounts = Math.min(piece.range().to(), bank.accounts()) - piece.range().from();
+    long accounts = bank.endIn(piece.range()) - piece.range().from();
     return accounts < FEW_KEYS || !store.kind(piece.copy()).oldReads()
         ? scan.get()
         : scans

@@ -1,11 +1,11 @@
 package io.ledgerwatch.harness.check;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.facts.CopyCoverage;
 import io.ledgerwatch.harness.facts.CopyCoverage.Point;
 import io.ledgerwatch.harness.facts.CopyCoverage.Replaced;

@@ -6,13 +6,13 @@ import io.ledgerwatch.api.kit.KnownSecrets;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.join.RecentReceipts;
 import io.ledgerwatch.audit.judge.Exhibit.Queried;
 import io.ledgerwatch.audit.judge.Filing;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.HeldChecks;
 import java.util.Comparator;
@@ -142,7 +142,7 @@ final class FailedQueries {
   }
 
   private List<Transfer> named(CheckRows answer) {
-    Intents intents = new Intents(keeper.judge().setting().bank());
+    Workload workload = new Workload(keeper.judge().setting().bank());
     Set<TransferId> ids = TransferId.in(answer.rows().toString()).collect(Collectors.toSet());
     return ledger.past().places(ids).stream()
         .sorted(Comparator.comparingLong(RecentReceipts.Place::position))
@@ -151,7 +151,7 @@ final class FailedQueries {
             at ->
                 Transfer.of(
                     at.id().stream(),
-                    intents.draw(at.id().stream(), at.id().sequence()),
+                    workload.draw(at.id().stream(), at.id().sequence()),
                     Outcome.COMMITTED,
                     at.position(),
                     false))

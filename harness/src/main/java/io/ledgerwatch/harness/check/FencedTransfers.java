@@ -1,10 +1,10 @@
 package io.ledgerwatch.harness.check;
 
-import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.Collection;
@@ -23,7 +23,7 @@ final class FencedTransfers {
 
   private final Loop loop;
   private final Ledger log;
-  private final Intents intents;
+  private final Workload workload;
   private final Consumer<Collection<Receipt>> done;
   private final Map<TransferId, Receipt> found = new HashMap<>();
 
@@ -34,7 +34,7 @@ final class FencedTransfers {
     this.loop = loop;
     this.log = log;
     this.done = done;
-    intents = new Intents(bank);
+    workload = new Workload(bank);
   }
 
   /** Gives those that the log still holds, once every transfer that is open now has its outcome. */
@@ -70,7 +70,7 @@ final class FencedTransfers {
         long sequence = its.first() + i;
         settled &= its.states()[i] != Ledger.Outcomes.OPEN || sequence >= end;
         if (its.states()[i] == Ledger.Outcomes.FENCED) {
-          found.put(new TransferId(its.stream(), sequence), intents.draw(its.stream(), sequence));
+          found.put(new TransferId(its.stream(), sequence), workload.draw(its.stream(), sequence));
         }
       }
     }

@@ -5,7 +5,6 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
@@ -15,6 +14,7 @@ import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.audit.search.SlotSearch;
 import io.ledgerwatch.audit.search.SlotSearch.Wrong;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -73,7 +73,7 @@ final class SlotExaminer {
     this.logged = logged;
     this.quiet = quiet;
     sums = new SlotSums(layout);
-    search = new SlotSearch(new Intents(keeper.judge().setting().bank()), layout.members());
+    search = new SlotSearch(new Workload(keeper.judge().setting().bank()), layout.members());
   }
 
   /** Searches what some histories replaced, up to a window. All was right at {@code after}. */
@@ -262,7 +262,7 @@ final class SlotExaminer {
     Map<String, SlotTally> tallies = new LinkedHashMap<>();
     scans.forEach(
         (copy, scan) -> {
-          SlotTallier tallier = new SlotTallier(keeper.judge().setting().bank(), search.intents());
+          SlotTallier tallier = new SlotTallier(keeper.judge().setting().bank(), search.workload());
           scan.rows().forEach(tallier::add);
           tallies.put(copy, tallier.result());
         });

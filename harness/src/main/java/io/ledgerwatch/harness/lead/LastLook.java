@@ -1,10 +1,10 @@
 package io.ledgerwatch.harness.lead;
 
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.copy.Present;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.Patience;
 import io.ledgerwatch.harness.facts.Chain;
 import io.ledgerwatch.wire.Loop;

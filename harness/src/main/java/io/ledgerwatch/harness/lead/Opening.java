@@ -4,7 +4,6 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.EpochRange;
@@ -17,6 +16,7 @@ import io.ledgerwatch.audit.copy.EarlierAccounts;
 import io.ledgerwatch.audit.copy.EarlierSlots;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.judge.SearchExtent;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.ClosableLoop;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.RunSpec;
@@ -185,9 +185,8 @@ final class Opening {
       startAudit();
       return;
     }
-    long richer = bank.total() % bank.accounts();
     long rows = Math.max(MIN_FILL_ROWS, bank.accounts() / MAX_FILLS);
-    long to = Math.min(from + rows, from < richer ? richer : bank.accounts());
+    long to = Math.min(from + rows, bank.endOfEqualOpening(from));
     byte[] balance = Decimal.bytes(bank.openingBalance(from));
     persist(() -> store.fill(new KeyRange(from, to), balance), done -> fill(to));
   }

@@ -5,13 +5,13 @@ import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Values;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
@@ -54,7 +54,7 @@ final class FreshBalances {
   private final List<String> members;
   private final SuspicionBook book;
   private final Bank bank;
-  private final Intents intents;
+  private final Workload workload;
   private final long ownGapNanos;
   private final boolean promised;
   private long dueAt;
@@ -68,7 +68,7 @@ final class FreshBalances {
     member = new CopyCalls(store, store.copies().get(0));
     members = store.copies().stream().filter(copy -> !store.kind(copy).downstream()).toList();
     bank = spec.bank();
-    intents = new Intents(bank);
+    workload = new Workload(bank);
     ownGapNanos = GAP_NANOS * spec.workerNodes().size();
     promised = store.promises().contains(Promise.FRESH_READS);
     dueAt = loop.nanoTime();
@@ -127,7 +127,7 @@ final class FreshBalances {
             .filter(Text::isAccount)
             .distinct()
             .boxed()
-            .sorted(Comparator.comparingLong(intents::rankOf).reversed())
+            .sorted(Comparator.comparingLong(workload::rankOf).reversed())
             .limit(ACCOUNTS)
             .mapToLong(key -> key);
     return LongStream.concat(LongStream.of(Heartbeat.KEY), coldest).toArray();

@@ -6,8 +6,8 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.reads.StaleLegs.Leg;
 import io.ledgerwatch.wire.Loop;
@@ -51,7 +51,7 @@ final class OrderChecks implements OrderedReads.Listener {
   private record Shown(Heartbeat heartbeat, long at) {}
 
   private final Loop loop;
-  private final Intents intents;
+  private final Workload workload;
 
   private final Runnable notJudged;
   private final long rings;
@@ -68,7 +68,7 @@ final class OrderChecks implements OrderedReads.Listener {
     this.loop = loop;
 
     this.notJudged = notJudged;
-    intents = new Intents(spec.bank());
+    workload = new Workload(spec.bank());
     int nodes = spec.workerNodes().size();
     rings = (long) spec.slots() * Math.max(1, spec.workers() / nodes);
     members = store.copies().stream().filter(copy -> !store.kind(copy).downstream()).toList();
@@ -171,7 +171,7 @@ final class OrderChecks implements OrderedReads.Listener {
               .boxed()
               .max(
                   Comparator.comparingLong(
-                      leg -> intents.rankOf(batch.keys().get(write(batch, committed, leg)))))
+                      leg -> workload.rankOf(batch.keys().get(write(batch, committed, leg)))))
               .orElseThrow();
       int write = write(batch, committed, coldest);
       legs.put(

@@ -3,13 +3,13 @@ package io.ledgerwatch.harness.reads;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.capture.Watched;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.wire.Loop;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -101,7 +101,7 @@ final class PlainReader implements Reader {
     few = LongStream.concat(accounts, LongStream.of(Heartbeat.KEY)).toArray();
     hot =
         LongStream.range(0, Math.min(HOT_ROWS, bank.accounts()))
-            .map(new Intents(bank)::accountOfRank)
+            .map(new Workload(bank)::accountOfRank)
             .filter(inArea)
             .toArray();
   }

@@ -2,11 +2,11 @@ package io.ledgerwatch.harness.reads;
 
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Watched;
 import io.ledgerwatch.audit.copy.Copies;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.wire.Loop;

@@ -8,14 +8,14 @@ import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.wire.Loop;
 import java.util.HashMap;
@@ -39,7 +39,7 @@ public final class WorkerReads {
   private final Store store;
   private final FreshReads fresh;
   private final FreshBalances balances;
-  private final Intents intents;
+  private final Workload workload;
   private final OrderChecks order;
   private final SuspicionBook book;
   private final Map<Integer, Suspects> suspects = new HashMap<>();
@@ -59,7 +59,7 @@ public final class WorkerReads {
     balances = new FreshBalances(spec, loop, store, book);
     fresh = new FreshReads(loop, store, this::suspects, balances, this::judgeReceipts);
 
-    intents = new Intents(bank);
+    workload = new Workload(bank);
     order = new OrderChecks(spec, loop, store, book, () -> notJudged++);
     sampledAt = loop.nanoTime();
   }
@@ -149,7 +149,7 @@ public final class WorkerReads {
     for (int row = 0; row < Math.min(keys.length, SAMPLE_ROWS); row++) {
       Receipt shown = Text.isSlot(keys[row]) ? Receipt.read(read.values(), row) : null;
       if (shown != null && !shown.fences() && !canBeReadAgain(read, row)) {
-        Receipt drawn = intents.draw(Streams.ofSlotKey(keys[row]), shown.sequence());
+        Receipt drawn = workload.draw(Streams.ofSlotKey(keys[row]), shown.sequence());
         if (!shown.equals(drawn)) {
           suspects(source(read, row))
               .unlessStored(

@@ -24,7 +24,7 @@ record AddedRows(Loop loop, Auditors auditors, Windows windows, Setting setting)
   /** The step that added a wrong row; empty for any other row, and if no read places it. */
   CompletableFuture<Optional<Exhibit>> place(Exhibit.Row row) {
     String value = row.observations().get(row.observations().size() - 1).value();
-    if (setting.listsCommits() || row.key() < setting.bank().accounts() || value == null) {
+    if (setting.listsCommits() || setting.bank().has(row.key()) || value == null) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     String copy = row.copy();

@@ -4,12 +4,12 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.audit.search.SlotSearch;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.check.Windows;
@@ -111,7 +111,7 @@ final class ChangedReceipts {
           }
         });
     RunEpochs epochs = source.keeper().facts().part(RunEpochs.NONE);
-    return new SlotSearch(new Intents(source.bank()), source.writers())
+    return new SlotSearch(new Workload(source.bank()), source.writers())
         .scanned(slots, Set.of(), Set.of()).stream()
             .filter(row -> row.copy().equals(copy) && row.witness() != null)
             .filter(row -> source.writers().contains(copy) || !epochs.mayBeLeftOver(row.key()))

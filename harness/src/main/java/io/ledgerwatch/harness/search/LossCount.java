@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.search;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.LostAmounts;
@@ -12,6 +11,7 @@ import io.ledgerwatch.audit.join.RecentReceipts;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Exhibit.NoReply;
 import io.ledgerwatch.audit.offchain.Unverified;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.Window;

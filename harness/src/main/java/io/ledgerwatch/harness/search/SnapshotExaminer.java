@@ -3,7 +3,6 @@ package io.ledgerwatch.harness.search;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
@@ -11,6 +10,7 @@ import io.ledgerwatch.audit.judge.Anomaly;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.search.Mending;
 import io.ledgerwatch.audit.search.RowSearch;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
@@ -356,7 +356,7 @@ final class SnapshotExaminer {
 
   /** How many accounts a range has. The last range also takes in the keys beyond them. */
   private long width(KeyRange range) {
-    return Math.min(range.to(), keeper.judge().setting().bank().accounts()) - range.from();
+    return keeper.judge().setting().bank().endIn(range) - range.from();
   }
 
   private CompletableFuture<List<Exhibit.Row>> rows(

@@ -1,7 +1,6 @@
 package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Heartbeat;
@@ -22,6 +21,7 @@ import io.ledgerwatch.audit.search.CapturedHistory;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.audit.search.WindowSearch;
 import io.ledgerwatch.audit.search.WindowSearch.Side;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.TalliedRead;

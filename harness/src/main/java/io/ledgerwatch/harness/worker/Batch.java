@@ -4,9 +4,9 @@ import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.reads.WorkerReads;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +41,7 @@ abstract sealed class Batch permits RowBatch, PaymentBatch {
     Arrays.fill(transactions, NONE);
   }
 
-  static Batch of(Bank bank, Intents source, int capacity, boolean chains) {
+  static Batch of(Bank bank, Workload source, int capacity, boolean chains) {
     return bank.terms().custom()
         ? new PaymentBatch(source, capacity)
         : new RowBatch(bank, capacity, chains);

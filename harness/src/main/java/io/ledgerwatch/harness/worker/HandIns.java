@@ -1,7 +1,7 @@
 package io.ledgerwatch.harness.worker;
 
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.log.IntentLog;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.wire.Loop;
@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * process's marks.
  */
 final class HandIns {
-  private final Intents intents;
+  private final Workload workload;
   private final Loop loop;
   private final IntentLog log;
   private final ReplyBook book;
@@ -21,8 +21,8 @@ final class HandIns {
   private int pending;
 
   /** Starts with the streams that an earlier process left in the book. */
-  HandIns(Intents intents, Loop loop, IntentLog log, ReplyBook book) {
-    this.intents = intents;
+  HandIns(Workload workload, Loop loop, IntentLog log, ReplyBook book) {
+    this.workload = workload;
     this.loop = loop;
     this.log = log;
     this.book = book;
@@ -37,7 +37,7 @@ final class HandIns {
   /** The last acknowledged commit of each stream in the book. */
   List<Transfer> marks() {
     return book.streams().stream()
-        .flatMap(stream -> book.testimony(stream, intents).mark())
+        .flatMap(stream -> book.testimony(stream, workload).mark())
         .toList();
   }
 
@@ -57,7 +57,7 @@ final class HandIns {
   }
 
   private void handIn(long stream) {
-    Testimony known = book.testimony(stream, intents);
+    Testimony known = book.testimony(stream, workload);
 
     pending++;
     loop.when(

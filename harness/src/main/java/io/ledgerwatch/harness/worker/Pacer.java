@@ -1,6 +1,6 @@
 package io.ledgerwatch.harness.worker;
 
-import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.RunSpec;
 import java.util.concurrent.TimeUnit;
 

@@ -6,10 +6,10 @@ import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Payment;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.reads.WorkerReads;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,9 +31,9 @@ final class PaymentBatch extends Batch {
   /** For each transfer, the one whose arguments it has: itself, or its original. */
   private final List<Transfer> originals = new ArrayList<>();
 
-  private final Intents source;
+  private final Workload source;
 
-  PaymentBatch(Intents source, int capacity) {
+  PaymentBatch(Workload source, int capacity) {
     super(capacity);
     this.source = source;
     keys = new Longs(capacity);

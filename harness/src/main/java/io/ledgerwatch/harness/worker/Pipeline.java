@@ -4,7 +4,7 @@ import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.reads.WorkerReads;
 import io.ledgerwatch.wire.Loop;
@@ -31,7 +31,7 @@ final class Pipeline {
   private final WorkerReads reads;
   private final UnknownOutcomes unknowns;
   private final WorkerHealth health;
-  private final Intents intents;
+  private final Workload workload;
   private final Acknowledgements acknowledgements;
   private final Long2LongHashMap accounts = new Long2LongHashMap(Batch.NONE);
   private final List<Round> logging = new ArrayList<>();
@@ -70,7 +70,7 @@ final class Pipeline {
     this.trickle = new Trickle(spec.workerNodes().size(), loop.nanoTime());
     this.unknowns = new UnknownOutcomes(loop, new Fencer(spec, store, loop), slots, pacer, health);
     this.tickedAt = loop.nanoTime();
-    this.intents = new Intents(spec.bank());
+    this.workload = new Workload(spec.bank());
     this.acknowledgements = new Acknowledgements(loop);
   }
 
@@ -136,7 +136,7 @@ final class Pipeline {
   }
 
   private Round draw(int size) {
-    Round round = new Round(spec, intents, size, pacer.chains(), loop.nanoTime());
+    Round round = new Round(spec, workload, size, pacer.chains(), loop.nanoTime());
     for (int turns = 0; turns < streams.size() && round.size() < size; turns++) {
       WorkerStream stream = streams.takeTurn();
       if (stream != null) {

@@ -1,9 +1,9 @@
 package io.ledgerwatch.harness.worker;
 
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.wire.In;
 import java.io.IOException;
@@ -81,9 +81,9 @@ public final class ReplyBook {
   }
 
   /** What a worker node's disk knows, read without the node. The file is left as it is. */
-  public static List<Testimony> read(ReplyDisk disk, Intents intents) {
+  public static List<Testimony> read(ReplyDisk disk, Workload workload) {
     ReplyBook book = new ReplyBook(disk);
-    return book.streams().stream().map(stream -> book.testimony(stream, intents)).toList();
+    return book.streams().stream().map(stream -> book.testimony(stream, workload)).toList();
   }
 
   /** After a crash, only an entry can vouch that a stream was never drawn on. */
@@ -109,7 +109,7 @@ public final class ReplyBook {
         stream, unused -> new Entry(new Progress(stream, 0, 0), new ArrayList<>()));
   }
 
-  synchronized Testimony testimony(long stream, Intents intents) {
+  synchronized Testimony testimony(long stream, Workload workload) {
     Entry entry = entry(stream);
     StreamReplies mark = entry.mark();
     List<Transfer> told = new ArrayList<>();
@@ -119,7 +119,7 @@ public final class ReplyBook {
         if (sequence >= entry.progress().firm()
             ? replies.outcome(i) != Outcome.UNKNOWN
             : replies.equals(mark) && replies.outcome(i) == Outcome.COMMITTED) {
-          told.add(replies.transfer(i, intents.draw(stream, sequence)));
+          told.add(replies.transfer(i, workload.draw(stream, sequence)));
         }
       }
     }

@@ -4,9 +4,9 @@ import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.reads.WorkerReads;
 import java.util.ArrayList;
@@ -20,7 +20,7 @@ import org.agrona.collections.Long2LongHashMap;
  * methods are in the order of those steps.
  */
 final class Round {
-  private final Intents source;
+  private final Workload source;
   private final long drawnAt;
   private final List<Part> parts = new ArrayList<>();
   private final Receipt[] intents;
@@ -33,7 +33,7 @@ final class Round {
   private int committed;
   private int inDoubt;
 
-  Round(RunSpec spec, Intents source, int capacity, boolean chains, long drawnAt) {
+  Round(RunSpec spec, Workload source, int capacity, boolean chains, long drawnAt) {
     this.source = source;
     this.drawnAt = drawnAt;
     intents = new Receipt[capacity];

@@ -2,10 +2,10 @@ package io.ledgerwatch.harness.worker;
 
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
-import io.ledgerwatch.audit.Legs;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Operation;
 import io.ledgerwatch.harness.reads.WorkerReads;
 import java.util.Arrays;
 import org.agrona.collections.Long2LongHashMap;
@@ -19,7 +19,7 @@ import org.agrona.collections.Long2LongHashMap;
  * never have a conflict to get wrong.
  */
 final class RowBatch extends Batch {
-  private final long total;
+  private final Bank bank;
   private final boolean chains;
 
   /** The rows of each transfer: its legs, and then its slot. */
@@ -34,9 +34,9 @@ final class RowBatch extends Batch {
 
   RowBatch(Bank bank, int capacity, boolean chains) {
     super(capacity);
-    this.total = bank.total();
+    this.bank = bank;
     this.chains = chains;
-    keys = new long[capacity * (Legs.MOST + 1)];
+    keys = new long[capacity * (Operation.MOST_LEGS + 1)];
     earlier = new int[keys.length];
   }
 
@@ -75,7 +75,7 @@ final class RowBatch extends Batch {
   Transactions build(LatestRows read, SlotWatch slots, WorkerReads reads) {
     Transactions batch = new Transactions(rows);
     byte[] text = new byte[Decimal.MAX_LENGTH];
-    long[] balances = new long[Legs.MOST];
+    long[] balances = new long[Operation.MOST_LEGS];
     // For each row, the last write to its account up to and with that row's transfer.
     int[] lastWrite = new int[rows];
     for (int transfer = 0, row = 0; transfer < size(); transfer++) {
@@ -84,9 +84,9 @@ final class RowBatch extends Batch {
       boolean payable = true;
       for (int leg = 0; leg < legs; leg++) {
         long was = balance(batch, read, row + leg, lastWrite);
-        noBalance = isBalance(was) ? noBalance : row + leg;
+        noBalance = bank.isWithinLimits(was) ? noBalance : row + leg;
         balances[leg] = was + intent.move(keys[row + leg]);
-        payable &= isBalance(was) && isBalance(balances[leg]);
+        payable &= bank.isWithinLimits(was) && bank.isWithinLimits(balances[leg]);
       }
       if (isOpen(transfer, read, row + legs, slots, reads) && payable) {
         for (int leg = 0; leg < legs; leg++) {
@@ -106,10 +106,6 @@ final class RowBatch extends Batch {
   @Override
   boolean lackedRows() {
     return noBalance != NONE || super.lackedRows();
-  }
-
-  private boolean isBalance(long number) {
-    return number >= 0 && number <= total;
   }
 
   private long balance(Transactions batch, LatestRows read, int row, int[] lastWrite) {

@@ -1,11 +1,11 @@
 package io.ledgerwatch.harness.worker;
 
 import io.ledgerwatch.api.Longs;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.log.StreamWriter;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -47,7 +47,7 @@ final class WorkerStream {
 
   WorkerStream(StreamWriter writer, int slots, boolean keepsReceipts, boolean repeats) {
     this.writer = writer;
-    this.remembered = repeats ? Intents.MAX_BACK + slots : 0;
+    this.remembered = repeats ? Workload.MAX_BACK + slots : 0;
     this.keepsReceipts = keepsReceipts;
     this.taken = new boolean[slots];
     this.reached = new long[slots];

@@ -2,7 +2,7 @@ package io.ledgerwatch.harness.worker;
 
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.EpochRange;
-import io.ledgerwatch.audit.Intents;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.IntentLog;
 import io.ledgerwatch.harness.log.StreamIds;
@@ -51,7 +51,7 @@ public final class Workers implements Load {
     this.store = store;
     ring = spec.slots();
     ReplyBook book = ReplyBook.takeOver(disk);
-    handIns = new HandIns(new Intents(spec.bank()), loop, log, book);
+    handIns = new HandIns(new Workload(spec.bank()), loop, log, book);
     streams = new WorkerStreams(spec, node, loop, log, book, handIns);
     pacer = new Pacer(spec, store.takesChains(), loop.nanoTime());
     health = new WorkerHealth(loop);

@@ -8,10 +8,10 @@ import static org.mockito.Mockito.never;
 import static org.mockito.Mockito.verify;
 import static org.mockito.Mockito.when;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Witnesses;

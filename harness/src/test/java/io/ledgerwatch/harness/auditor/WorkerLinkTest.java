@@ -5,7 +5,7 @@ import static org.mockito.ArgumentMatchers.anyBoolean;
 import static org.mockito.Mockito.doAnswer;
 import static org.mockito.Mockito.mock;
 
-import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.reads.MemoryBook;
 import io.ledgerwatch.harness.reads.SuspicionBook;
 import io.ledgerwatch.harness.sim.SimNode;

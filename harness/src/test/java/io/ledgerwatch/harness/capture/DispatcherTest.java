@@ -3,7 +3,7 @@ package io.ledgerwatch.harness.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.Cells;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.Specs;

@@ -3,8 +3,8 @@ package io.ledgerwatch.harness.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.Cells;
 import io.ledgerwatch.harness.sim.Specs;
 import java.util.List;

@@ -11,15 +11,15 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.FeedSource;
 import io.ledgerwatch.api.kit.StreamedHistory;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Versions;
 import io.ledgerwatch.audit.join.RecentReceipts;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.log.format.Codec;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.wire.In;
@@ -198,7 +198,7 @@ final class UnreleasedAuditor implements Network {
 
     @Override
     public Feed feed(long after) {
-      Intents intents = new Intents(BANK);
+      Workload workload = new Workload(BANK);
       byte[] text = new byte[Receipt.MAX_LENGTH];
       byte[] before = Decimal.bytes(1000);
       return new Feed() {
@@ -207,7 +207,7 @@ final class UnreleasedAuditor implements Network {
         @Override
         public long next(Changes into) {
           for (int i = 0; i < 1400; i++) {
-            Receipt transfer = intents.draw(1, ++version);
+            Receipt transfer = workload.draw(1, ++version);
             byte[] receipt = Arrays.copyOf(text, transfer.write(text));
             into.add(version, transfer.from(), before, Decimal.bytes(1000 - transfer.amount()));
             into.add(version, transfer.to(), before, Decimal.bytes(1000 + transfer.amount()));

@@ -3,7 +3,6 @@ package io.ledgerwatch.harness.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Tally;
@@ -11,6 +10,7 @@ import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.sim.World;
 import io.ledgerwatch.harness.sim.store.Cluster;

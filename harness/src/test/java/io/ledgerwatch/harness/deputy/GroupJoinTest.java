@@ -2,12 +2,12 @@ package io.ledgerwatch.harness.deputy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Ledger.Outcomes;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.deputy.DeputyCalls.Order;
 import io.ledgerwatch.harness.deputy.DeputyCalls.Report;

@@ -2,11 +2,11 @@ package io.ledgerwatch.harness.facts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.audit.workload.Bank;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

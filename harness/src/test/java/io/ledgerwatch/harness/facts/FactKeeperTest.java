@@ -2,7 +2,6 @@ package io.ledgerwatch.harness.facts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Heartbeat;
@@ -14,6 +13,7 @@ import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.World;
 import java.nio.file.Path;
 import java.time.Clock;

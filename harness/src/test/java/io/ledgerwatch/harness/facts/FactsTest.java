@@ -2,7 +2,6 @@ package io.ledgerwatch.harness.facts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
@@ -21,6 +20,7 @@ import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.reads.Reading;
 import io.ledgerwatch.wire.Json;
 import java.time.Instant;

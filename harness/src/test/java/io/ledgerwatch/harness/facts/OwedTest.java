@@ -2,10 +2,10 @@ package io.ledgerwatch.harness.facts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.wire.Json;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -3,7 +3,6 @@ package io.ledgerwatch.harness.facts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Keys;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
@@ -24,6 +23,7 @@ import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.reads.Reading;
 import io.ledgerwatch.wire.Json;

@@ -2,7 +2,6 @@ package io.ledgerwatch.harness.lead;
 
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Dispute;
 import io.ledgerwatch.audit.Heartbeat;
@@ -17,6 +16,7 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.ClosableLoop;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.facts.FactKeeper;

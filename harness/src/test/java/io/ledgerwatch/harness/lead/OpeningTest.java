@@ -2,8 +2,8 @@ package io.ledgerwatch.harness.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.capture.Tallier;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.ClosableLoop;
 import io.ledgerwatch.harness.sim.World;
 import java.time.Duration;

@@ -2,8 +2,8 @@ package io.ledgerwatch.harness.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Pace;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.check.Stage;
 import io.ledgerwatch.harness.sim.Specs;
 import java.util.ArrayList;

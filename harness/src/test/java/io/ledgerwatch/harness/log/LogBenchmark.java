@@ -1,9 +1,9 @@
 package io.ledgerwatch.harness.log;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.disk.Disk;
 import io.ledgerwatch.harness.log.disk.FileDisk;

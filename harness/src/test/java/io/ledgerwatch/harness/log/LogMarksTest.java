@@ -2,9 +2,9 @@ package io.ledgerwatch.harness.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.log.disk.LogMarks;
 import java.io.IOException;
 import java.util.List;
@@ -33,7 +33,7 @@ class LogMarksTest {
   }
 
   private List<Long> marks() throws IOException {
-    return LogMarks.read(rig.disks.get("log-1"), new Intents(Rig.BANK)).stream()
+    return LogMarks.read(rig.disks.get("log-1"), new Workload(Rig.BANK)).stream()
         .flatMap(one -> one.told().stream())
         .map(Transfer::sequence)
         .distinct()

@@ -6,7 +6,7 @@ import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.Cells;
 import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;

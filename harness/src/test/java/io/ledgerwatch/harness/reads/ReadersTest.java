@@ -10,10 +10,8 @@ import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
@@ -21,6 +19,8 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -57,7 +57,7 @@ class ReadersTest {
   private static final List<String> NODES =
       List.of("auditor-1", "auditor-2", "auditor-3", "worker-1");
 
-  private final Intents intents = new Intents(BANK);
+  private final Workload workload = new Workload(BANK);
   private final List<WrongReads> found = new ArrayList<>();
   private final List<TransferId> takenBack = new ArrayList<>();
   private final List<FirstLists.Listing> listed = new ArrayList<>();
@@ -212,7 +212,7 @@ class ReadersTest {
 
   private long transfer(int count) {
     for (int i = 0; i < count; i++) {
-      Receipt intent = intents.draw(1, sequence++);
+      Receipt intent = workload.draw(1, sequence++);
       byte[] text = new byte[Receipt.MAX_LENGTH];
       Map<Long, byte[]> rows = new TreeMap<>();
       rows.put(intent.from(), moved(intent.from(), -intent.amount()));
@@ -350,7 +350,7 @@ class ReadersTest {
     }
     run(100);
     long last = sequence - 1;
-    Receipt fence = Receipt.fence(last, dropped ? null : intents.draw(1, last));
+    Receipt fence = Receipt.fence(last, dropped ? null : workload.draw(1, last));
     store.commit(Map.of(Streams.slotKey(1, last, 4096), fence.text().getBytes(US_ASCII)));
     run(200);
     assertThat(takenBack.stream().distinct().toList())
@@ -410,7 +410,7 @@ class ReadersTest {
       store.damage(0, null);
       store.commit(Collections.singletonMap(BANK.accounts() / 2, null));
       for (int strike = 0; strike < 8; strike++) {
-        store.damage(intents.accountOfRank(strike), Decimal.bytes(77_777));
+        store.damage(workload.accountOfRank(strike), Decimal.bytes(77_777));
         run(world.random().nextInt(50));
         store.takeBack(store.newest() - 5);
         transfer(8);

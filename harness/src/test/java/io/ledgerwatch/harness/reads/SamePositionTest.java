@@ -3,11 +3,11 @@ package io.ledgerwatch.harness.reads;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Promise;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.World;
 import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;

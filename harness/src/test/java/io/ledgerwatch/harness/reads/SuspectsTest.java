@@ -2,11 +2,11 @@ package io.ledgerwatch.harness.reads;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.World;

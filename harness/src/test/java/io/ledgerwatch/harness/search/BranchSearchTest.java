@@ -8,7 +8,6 @@ import static org.mockito.Mockito.verifyNoInteractions;
 import static org.mockito.Mockito.when;
 
 import io.ledgerwatch.api.Keys;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Streams;
@@ -18,6 +17,7 @@ import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.offchain.BranchSearch;
 import io.ledgerwatch.audit.offchain.HistoryTail;
 import io.ledgerwatch.audit.offchain.Unverified;
+import io.ledgerwatch.audit.workload.Bank;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
@@ -17,6 +16,7 @@ import io.ledgerwatch.audit.capture.Versions;
 import io.ledgerwatch.audit.judge.Exhibit;
 import io.ledgerwatch.audit.search.CapturedHistory;
 import io.ledgerwatch.audit.search.WindowSearch;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.check.TalliedRead;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

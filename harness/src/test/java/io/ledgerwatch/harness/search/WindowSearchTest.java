@@ -4,12 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
@@ -24,6 +22,8 @@ import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.audit.search.CapturedHistory;
 import io.ledgerwatch.audit.search.WindowSearch;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
@@ -36,7 +36,7 @@ import org.junit.jupiter.api.Test;
  */
 class WindowSearchTest {
   private static final Bank BANK = new Bank(1, 1000, 100_000, 0, 5);
-  private static final Intents INTENTS = new Intents(BANK);
+  private static final Workload INTENTS = new Workload(BANK);
   private static final long STREAM = Streams.id(1, 1);
 
   @Test

@@ -2,9 +2,9 @@ package io.ledgerwatch.harness.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.SimCopy;
@@ -60,7 +60,7 @@ class BorrowersSlotsSimulationTest {
           case CHANGED -> copy.rot(used, "0 1 2 300");
           case ADDED -> copy.rot(unused, "0 1 2 300");
           case ADDED_AS_DRAWN ->
-              copy.rot(unused, new Intents(spec.bank()).draw(stream, 600).text());
+              copy.rot(unused, new Workload(spec.bank()).draw(stream, 600).text());
         }
       }
     }

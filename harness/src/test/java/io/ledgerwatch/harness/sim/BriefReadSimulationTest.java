@@ -2,8 +2,8 @@ package io.ledgerwatch.harness.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.store.Misreader.Strike;
 import io.ledgerwatch.harness.sim.store.Mode;
 import java.util.List;

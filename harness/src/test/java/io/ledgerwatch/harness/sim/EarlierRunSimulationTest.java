@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.SimCopy;
 import io.ledgerwatch.testing.KnownIssue;
@@ -73,10 +73,11 @@ class EarlierRunSimulationTest {
     }
 
     private void putRing(SimCopy copy, long stream) {
-      Intents intents = new Intents(spec.bank());
+      Workload workload = new Workload(spec.bank());
       for (long sequence = 9000; sequence < 9000 + spec.slots(); sequence++) {
         copy.rot(
-            Streams.slotKey(stream, sequence, spec.slots()), intents.draw(stream, sequence).text());
+            Streams.slotKey(stream, sequence, spec.slots()),
+            workload.draw(stream, sequence).text());
       }
     }
   }

@@ -2,8 +2,8 @@ package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.RunSpec;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
 import java.util.List;

@@ -6,8 +6,8 @@ import static org.mockito.ArgumentMatchers.argThat;
 import static org.mockito.Mockito.doAnswer;
 import static org.mockito.Mockito.mock;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.log.writer.QuorumLog;
 import io.ledgerwatch.harness.worker.Load;
 import io.ledgerwatch.harness.worker.Workers;

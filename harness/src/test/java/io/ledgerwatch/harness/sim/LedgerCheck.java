@@ -1,12 +1,12 @@
 package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.audit.Hash;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import java.util.ArrayList;
@@ -21,14 +21,14 @@ final class LedgerCheck {
   private final World world;
   private final RunSpec spec;
   private final Truth truth;
-  private final Intents intents;
+  private final Workload workload;
   private final Map<Long, Long> verified = new TreeMap<>();
 
   LedgerCheck(World world, RunSpec spec, Truth truth) {
     this.world = world;
     this.spec = spec;
     this.truth = truth;
-    intents = new Intents(spec.bank());
+    workload = new Workload(spec.bank());
   }
 
   /** For each stream, the sequence number below which a whole page has had every outcome firm. */
@@ -111,7 +111,7 @@ final class LedgerCheck {
       truth.closedAt(stream, end);
     }
     for (int i = 0; i < part.states().length; i++) {
-      Receipt intent = intents.draw(stream, part.first() + i);
+      Receipt intent = workload.draw(stream, part.first() + i);
       byte state = part.states()[i];
       String name = Streams.name(stream) + "-" + intent.sequence();
       require(part.digests()[i] == intent.digest(Hash.key(spec.bank().seed())), name + " differs");

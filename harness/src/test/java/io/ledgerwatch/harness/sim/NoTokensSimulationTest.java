@@ -3,7 +3,7 @@ package io.ledgerwatch.harness.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CopyState;
-import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.testing.KnownIssue;
 import org.junit.jupiter.api.Test;

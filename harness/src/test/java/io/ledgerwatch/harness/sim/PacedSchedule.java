@@ -1,8 +1,8 @@
 package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Mode;

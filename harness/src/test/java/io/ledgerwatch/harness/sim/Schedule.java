@@ -1,7 +1,7 @@
 package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.node.LogNode;
 import io.ledgerwatch.harness.log.writer.QuorumLog;

@@ -1,8 +1,8 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.sim.store.Mode;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +24,7 @@ class SecondRunSimulationTest {
       modes.remove(Mode.NO_OLD_READS);
       modes.add(Mode.NO_HISTORY);
       modes.add(Mode.DOWNSTREAM);
-      Intents intents = new Intents(spec.bank());
+      Workload workload = new Workload(spec.bank());
       for (int worker = 0; worker < spec.workers(); worker++) {
         for (int epoch = 1; epoch <= 6; epoch++) {
           long stream = Streams.id(worker, epoch);
@@ -33,7 +33,7 @@ class SecondRunSimulationTest {
                 .copy("follower")
                 .keepFromBefore(
                     Streams.slotKey(stream, sequence, spec.slots()),
-                    intents.draw(stream, sequence).text());
+                    workload.draw(stream, sequence).text());
           }
         }
       }

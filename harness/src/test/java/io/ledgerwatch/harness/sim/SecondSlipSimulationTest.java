@@ -1,6 +1,6 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.audit.Bank;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Plant;

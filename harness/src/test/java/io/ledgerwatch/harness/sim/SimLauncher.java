@@ -1,7 +1,7 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.auditor.Hearing;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.facts.Deed;
@@ -114,11 +114,11 @@ final class SimLauncher {
   }
 
   private List<Testimony> testimony(String node) {
-    Intents intents = new Intents(run.spec.bank());
+    Workload workload = new Workload(run.spec.bank());
     try {
       return run.disk(node) == null
-          ? ReplyBook.read(run.replyDisk(node), intents)
-          : LogMarks.read(run.disk(node), intents);
+          ? ReplyBook.read(run.replyDisk(node), workload)
+          : LogMarks.read(run.disk(node), workload);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

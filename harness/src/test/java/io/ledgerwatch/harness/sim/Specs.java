@@ -1,7 +1,7 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.audit.Terms;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Terms;
 import io.ledgerwatch.harness.RunSpec;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,12 +3,12 @@ package io.ledgerwatch.harness.sim;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Counts;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.DiskWitness;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
@@ -41,7 +41,7 @@ final class Truth implements SimStore.Witness {
 
   private final Map<Long, Long> sentBelow = new TreeMap<>();
   private final Map<Long, Long> closedAt = new HashMap<>();
-  private final Intents intents;
+  private final Workload workload;
   private boolean sound = true;
   private boolean logged = true;
   private boolean numbered = true;
@@ -51,7 +51,7 @@ final class Truth implements SimStore.Witness {
   Truth(World world, RunSpec spec) {
     this.world = world;
     this.spec = spec;
-    intents = new Intents(spec.bank());
+    workload = new Workload(spec.bank());
   }
 
   /** Every reply of the store gives an exact position, so every acknowledgement must have it. */
@@ -221,7 +221,7 @@ final class Truth implements SimStore.Witness {
     }
     long real = versionOf(transfer);
     boolean right =
-        transfer.receipt().equals(intents.draw(id.stream(), id.sequence()))
+        transfer.receipt().equals(workload.draw(id.stream(), id.sequence()))
             && (transfer.outcome() == Outcome.COMMITTED) == (real > 0)
             && (!numbered
                 || transfer.version() == real

@@ -2,11 +2,11 @@ package io.ledgerwatch.harness.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Bank;
 import io.ledgerwatch.audit.Outage;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Pause;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.wire.Json;
 import java.util.ArrayList;

@@ -3,12 +3,12 @@ package io.ledgerwatch.harness.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.StreamWriter.State;
 import io.ledgerwatch.harness.reads.MemoryBook;
@@ -201,7 +201,7 @@ class HandInTest {
     order(Mode.RUN, 1);
     disk.setFull(true);
     order(Mode.RUN, 1);
-    assertThat(ReplyBook.read(disk, new Intents(SPEC.bank())))
+    assertThat(ReplyBook.read(disk, new Workload(SPEC.bank())))
         .hasSize(SPEC.workers())
         .allMatch(known -> known.wholeBelow() == 0 && !known.told().isEmpty());
     disk.setFull(false);

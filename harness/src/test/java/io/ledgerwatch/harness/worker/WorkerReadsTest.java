@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Promise;
-import io.ledgerwatch.audit.Bank;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.How;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.reads.MemoryBook;
 import io.ledgerwatch.harness.reads.MisreadStore;
@@ -102,7 +102,7 @@ class WorkerReadsTest {
   @Test
   void anAccountThatACommitDeletedIsLeftToTheAudit() {
     start();
-    store.commit(Collections.singletonMap(new Intents(BANK).accountOfRank(0), null));
+    store.commit(Collections.singletonMap(new Workload(BANK).accountOfRank(0), null));
     run(2000);
     assertThat(book.proven()).isEmpty();
   }

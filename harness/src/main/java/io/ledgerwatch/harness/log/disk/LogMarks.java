@@ -1,9 +1,9 @@
 package io.ledgerwatch.harness.log.disk;
 
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Cursor;
@@ -27,19 +27,19 @@ import org.jspecify.annotations.Nullable;
 public final class LogMarks {
   private static final int EACH = 64;
 
-  private final Intents intents;
+  private final Workload workload;
   private final Map<Long, Decoder> decoders = new HashMap<>();
   private final Map<Long, Deque<Transfer>> marks = new TreeMap<>();
 
   /** For each worker, the latest of its retired streams that has a commit. */
   private final Map<Integer, Closure> retired = new HashMap<>();
 
-  private LogMarks(Intents intents) {
-    this.intents = intents;
+  private LogMarks(Workload workload) {
+    this.workload = workload;
   }
 
-  public static List<Testimony> read(Disk disk, Intents intents) throws IOException {
-    LogMarks found = new LogMarks(intents);
+  public static List<Testimony> read(Disk disk, Workload workload) throws IOException {
+    LogMarks found = new LogMarks(workload);
     List<Long> numbers = disk.segments();
     for (int i = numbers.size() - 1; i >= 0; i--) {
       Segment segment = Segment.parse(disk.peek(numbers.get(i), Integer.MAX_VALUE));
@@ -77,7 +77,7 @@ public final class LogMarks {
 
   private void note(long stream, @Nullable Cursor cursor) {
     if (cursor != null) {
-      cursor.acknowledged().marks(stream, intents).forEach(this::note);
+      cursor.acknowledged().marks(stream, workload).forEach(this::note);
     }
   }
 

@@ -1,8 +1,8 @@
 package io.ledgerwatch.harness.log.format;
 
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.math.BigInteger;
@@ -56,10 +56,10 @@ public record Acknowledged(
   }
 
   /** The latest, whole. The position is known only if there is just one. */
-  public List<Transfer> marks(long stream, Intents intents) {
+  public List<Transfer> marks(long stream, Workload workload) {
     long position = latest.size() == 1 ? highest : 0;
     return latest.stream()
-        .map(sequence -> intents.draw(stream, sequence))
+        .map(sequence -> workload.draw(stream, sequence))
         .map(it -> Transfer.of(stream, it, Outcome.COMMITTED, position, false))
         .toList();
   }

@@ -2,10 +2,10 @@ package io.ledgerwatch.harness.log.format;
 
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Ledger;
-import io.ledgerwatch.audit.Legs;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.workload.Operation;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.nio.ByteBuffer;
@@ -123,7 +123,7 @@ public final class Codec {
   }
 
   /** No plain transfer is for 0, so a 0 in place of the amount says that more follows. */
-  static void writeLegs(Legs legs, Out out) {
+  static void writeLegs(Operation legs, Out out) {
     out.unsigned(legs.from()).unsigned(legs.to());
     if (legs.plain()) {
       out.unsigned(legs.amount());

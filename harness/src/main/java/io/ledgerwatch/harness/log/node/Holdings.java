@@ -1,8 +1,8 @@
 package io.ledgerwatch.harness.log.node;
 
 import io.ledgerwatch.audit.Hash;
-import io.ledgerwatch.audit.Intents;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Cursor;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class Holdings {
   private final Loop loop;
   private final long hashKey;
-  private final Intents intents;
+  private final Workload workload;
   private final long incarnation;
   private final Closures closures = new Closures();
   private final Births births = new Births();
@@ -48,7 +48,7 @@ final class Holdings {
 
   Holdings(RunSpec spec, Loop loop) {
     this.loop = loop;
-    intents = new Intents(spec.bank());
+    workload = new Workload(spec.bank());
     hashKey = Hash.key(spec.bank().seed());
     // An empty disk has no counter to raise. Zero is kept for "not known".
     incarnation = loop.nanoTime() << 1 | 1;
@@ -138,7 +138,7 @@ final class Holdings {
     return end == null || replica.view.length() <= end.offset()
         ? merged
         : merged.withReplies(
-            replica.view.records().head().cursor().acknowledged().marks(closure.stream(), intents),
+            replica.view.records().head().cursor().acknowledged().marks(closure.stream(), workload),
             end.nextSequence(),
             false);
   }

@@ -1,4 +1,4 @@
-package io.ledgerwatch.audit;
+package io.ledgerwatch.audit.workload;
 
 /**
  * How a bank's transfers differ from plain ones.
@@ -10,4 +10,9 @@ package io.ledgerwatch.audit;
  */
 public record Terms(boolean custom, double repeat, long fee, long feeAccounts) {
   public static final Terms PLAIN = new Terms(false, 0, 0, 1);
+
+  /** Whether the account is one of those to which fees are paid, if there are any. */
+  public boolean collectsFees(long account) {
+    return account < feeAccounts;
+  }
 }

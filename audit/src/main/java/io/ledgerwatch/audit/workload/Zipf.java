@@ -1,6 +1,7 @@
-package io.ledgerwatch.audit;
+package io.ledgerwatch.audit.workload;
 
 import io.ledgerwatch.api.Longs;
+import io.ledgerwatch.audit.Hash;
 
 /**
  * Draws rank {@code r} with a chance proportional to {@code (r + 1)^-skew}, by rejection under a

@@ -1,14 +1,17 @@
-package io.ledgerwatch.audit;
+package io.ledgerwatch.audit.workload;
 
+import io.ledgerwatch.audit.Hash;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Draws transfers. An intent follows from the seed, the stream and the sequence number alone, and
- * is the same on every machine, so a receipt can be checked when the log is out of reach.
- * Thread-safe.
+ * Draws the operations of a run. An intent follows from the seed, the stream and the sequence
+ * number alone, and is the same on every machine, so a receipt can be checked when the log is out
+ * of reach. Thread-safe.
  */
-public final class Intents {
+public final class Workload {
   private static final double GOLDEN_RATIO = 0.6180339887498949;
 
   /** At an extreme skew nearly every draw is the hottest account, so redrawing must end. */
@@ -46,7 +49,7 @@ public final class Intents {
   private final long strideInverse;
   private final long hottest;
 
-  public Intents(Bank bank) {
+  public Workload(Bank bank) {
     if (bank.accounts() < 2 || bank.maxAmount() < 1) {
       throw new IllegalArgumentException("a transfer needs two accounts and an amount: " + bank);
     }

@@ -1,7 +1,10 @@
-package io.ledgerwatch.audit;
+package io.ledgerwatch.audit.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.Hash;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
 import java.math.BigInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -10,18 +13,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class IntentsTest {
-  private static Intents intents(long accounts, double skew) {
-    return new Intents(new Bank(1, accounts, accounts * 100, skew, 5));
+class WorkloadTest {
+  private static Workload intents(long accounts, double skew) {
+    return new Workload(new Bank(1, accounts, accounts * 100, skew, 5));
   }
 
   /** Saved evidence is checked against these draws, so they must never change. */
   @Test
   void drawsAreFixedForEver() {
-    Intents intents = intents(2_000_000, 0.9);
+    Workload workload = intents(2_000_000, 0.9);
     long digest = 0;
     for (long sequence = 0; sequence < 100_000; sequence++) {
-      Receipt drawn = intents.draw(Streams.id(17, 1), sequence);
+      Receipt drawn = workload.draw(Streams.id(17, 1), sequence);
       for (long part : new long[] {0, drawn.sequence(), drawn.from(), drawn.to(), drawn.amount()}) {
         digest = Hash.mix(digest, part);
       }
@@ -32,8 +35,8 @@ class IntentsTest {
   @ParameterizedTest
   @CsvSource({"2,0", "2,0.9", "8,50", "3,2000", "1000,1", "9999999999,0.6"})
   void everyIntentIsATransferBetweenTwoRealAccounts(long accounts, double skew) {
-    Intents intents = intents(accounts, skew);
-    var drawn = LongStream.range(0, 2_000).mapToObj(i -> intents.draw(7, i)).toList();
+    Workload workload = intents(accounts, skew);
+    var drawn = LongStream.range(0, 2_000).mapToObj(i -> workload.draw(7, i)).toList();
     assertThat(drawn)
         .allSatisfy(
             intent -> {
@@ -65,29 +68,29 @@ class IntentsTest {
   @ParameterizedTest
   @ValueSource(longs = {2, 3, 8, 30_030, 65_536})
   void eachAccountHasOneRank(long accounts) {
-    Intents intents = intents(accounts, 0.9);
-    assertThat(LongStream.range(0, accounts).map(intents::accountOfRank).sorted().toArray())
+    Workload workload = intents(accounts, 0.9);
+    assertThat(LongStream.range(0, accounts).map(workload::accountOfRank).sorted().toArray())
         .isEqualTo(LongStream.range(0, accounts).toArray());
   }
 
   @Test
   void ranksStayExactWhereTheProductPasses64Bits() {
     long accounts = 9_999_999_999L;
-    Intents intents = intents(accounts, 0.9);
-    BigInteger first = BigInteger.valueOf(intents.accountOfRank(0));
-    BigInteger stride = BigInteger.valueOf(intents.accountOfRank(1)).subtract(first);
+    Workload workload = intents(accounts, 0.9);
+    BigInteger first = BigInteger.valueOf(workload.accountOfRank(0));
+    BigInteger stride = BigInteger.valueOf(workload.accountOfRank(1)).subtract(first);
     for (long rank = accounts - 1; rank > 0; rank -= 7_654_321) {
       BigInteger exact = stride.multiply(BigInteger.valueOf(rank)).add(first);
-      assertThat(intents.accountOfRank(rank))
+      assertThat(workload.accountOfRank(rank))
           .isEqualTo(exact.mod(BigInteger.valueOf(accounts)).longValue());
-      assertThat(intents.rankOf(intents.accountOfRank(rank))).isEqualTo(rank);
+      assertThat(workload.rankOf(workload.accountOfRank(rank))).isEqualTo(rank);
     }
   }
 
   @Test
   void hotAccountsAreSpreadOverTheKeys() {
-    Intents intents = intents(2_000_000, 0.9);
-    assertThat(LongStream.range(0, 100).filter(r -> intents.accountOfRank(r) < 500_000).count())
+    Workload workload = intents(2_000_000, 0.9);
+    assertThat(LongStream.range(0, 100).filter(r -> workload.accountOfRank(r) < 500_000).count())
         .isBetween(22L, 28L);
   }
 }

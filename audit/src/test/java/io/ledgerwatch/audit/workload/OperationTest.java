@@ -1,7 +1,9 @@
-package io.ledgerwatch.audit;
+package io.ledgerwatch.audit.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.judge.Text;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class LegsTest {
+class OperationTest {
   private static final int DRAWS = 100_000;
 
   private static Receipt read(String text) {
@@ -21,8 +23,8 @@ class LegsTest {
   }
 
   private static List<Receipt> drawn(Terms terms) {
-    Intents intents = new Intents(new Bank(1, 1000, 100_000, 0.9, 5, terms));
-    return LongStream.range(0, DRAWS).mapToObj(sequence -> intents.draw(1, sequence)).toList();
+    Workload workload = new Workload(new Bank(1, 1000, 100_000, 0.9, 5, terms));
+    return LongStream.range(0, DRAWS).mapToObj(sequence -> workload.draw(1, sequence)).toList();
   }
 
   @ParameterizedTest
@@ -57,7 +59,7 @@ class LegsTest {
                     "9 1 2 0 0",
                     "9 1 2 0 10",
                     "9 1 2 0 3 2")
-                .map(LegsTest::read))
+                .map(OperationTest::read))
         .containsOnlyNulls();
   }
 
@@ -87,7 +89,7 @@ class LegsTest {
       Receipt original = all.get((int) (repeat.sequence() - repeat.back()));
       assertThat(
               !original.repeats()
-                  && repeat.back() <= Intents.MAX_BACK
+                  && repeat.back() <= Workload.MAX_BACK
                   && original.repeatedAt(repeat.sequence()).equals(repeat))
           .isTrue();
     }

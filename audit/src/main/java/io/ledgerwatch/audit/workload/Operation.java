@@ -1,4 +1,4 @@
-package io.ledgerwatch.audit;
+package io.ledgerwatch.audit.workload;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -8,9 +8,12 @@ import org.agrona.collections.LongLongConsumer;
  * The shape of a transfer: which accounts it changes, and by how much. A plain one has a debit and
  * a credit. A fee adds a second credit, and a repeat of an earlier transfer has no leg at all. No
  * two legs have one account, and none is for nothing.
+ *
+ * <p>Only this package and the stored formats read {@link #from}, {@link #to}, {@link #feeAccount},
+ * {@link #fee} and {@link #back}. A check asks for the legs, and so holds for any shape.
  */
-public interface Legs {
-  int MOST = 3;
+public interface Operation {
+  int MOST_LEGS = 3;
 
   long from();
 
@@ -46,7 +49,7 @@ public interface Legs {
     if (amount() == 0) {
       return 0;
     }
-    return fee() == 0 || feeAccount() == from() || feeAccount() == to() ? 2 : MOST;
+    return fee() == 0 || feeAccount() == from() || feeAccount() == to() ? 2 : MOST_LEGS;
   }
 
   /** The debit comes first. */
@@ -60,6 +63,34 @@ public interface Legs {
 
   default List<Long> accounts() {
     return IntStream.range(0, legs()).mapToObj(this::account).toList();
+  }
+
+  /** The accounts that it takes money from. */
+  default List<Long> debited() {
+    return accounts().stream().filter(account -> move(account) < 0).toList();
+  }
+
+  /** The accounts that it gives money to. */
+  default List<Long> credited() {
+    return accounts().stream().filter(account -> move(account) > 0).toList();
+  }
+
+  /** The payer and then the payee. A repeat has those of its original, though it has no legs. */
+  default List<Long> parties() {
+    return List.of(from(), to());
+  }
+
+  /** Whether some workload could draw it, with any seed and any bank. */
+  default boolean isWellFormed() {
+    return from() != to();
+  }
+
+  /** What it moves, in words, such as {@code "5 from account 1 to account 2"}. */
+  default String describe() {
+    String payment = "%d from account %d to account %d".formatted(amount(), from(), to());
+    return fee() == 0
+        ? payment
+        : "%s, with a fee of %d to account %d".formatted(payment, fee(), feeAccount());
   }
 
   /** By how much it changes an account. */
