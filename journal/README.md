@@ -36,6 +36,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Facts cost what changed](facts-cost-what-changed.md) | Facts travel in slices that are hashed once, and a fault is one record. | |
 | [Large banks](large-banks.md) | The feed's owner lends its changes, so that all auditors scan. | |
 | [A plan's own checks](own-checks.md) | A failed query gives rows and bounds, and names no commit. | |
+| [Checks run as the ledger's role](checks-run-as-the-role.md) | On PostgreSQL no check ever has the login's rights, and one that would see fewer rows is refused. | |
 | [Cheaper reading](cheaper-reading.md) | What each change to the readers and to listing history gained. | |
 | [Own rows, and one tally](own-rows-and-one-tally.md) | What sending a shard only its rows, and tallying equal histories once, gained. | |
 

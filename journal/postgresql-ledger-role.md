@@ -20,7 +20,7 @@ Nobody can be denied what `PUBLIC` has, and every function is executable by `PUB
 
 ## Checks
 
-Under another role, row security and the server's views would silently show a check fewer rows, and a check that finds no row passes. So their rows come from the login. One that does not provably only read is [first run as the role](bugs/postgresql-checks-had-every-right.md).
+At first their rows came from the login, since another role may be shown fewer. They now [run only as the role](checks-run-as-the-role.md).
 
 ## Repeats at repeatable read
 

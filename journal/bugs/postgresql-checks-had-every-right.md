@@ -4,7 +4,7 @@
 
 **Cause.** A read-only transaction stops only writes to tables.
 
-**Fix.** The server's own parse trees say which functions a check calls, also in views, policies, operators and casts. If all are native and not volatile, it can change nothing, and runs as the login. Any other check is first run inside a `SECURITY DEFINER` function of the ledger's role, and only if the server denies it nothing does the login run it.
+**First fix,** since [replaced](../checks-run-as-the-role.md). The server's own parse trees say which functions a check calls, also in views, policies, operators and casts. If all are native and not volatile, it can change nothing, and runs as the login. Any other check is first run inside a `SECURITY DEFINER` function of the ledger's role, and only if the server denies it nothing does the login run it.
 
 A check that caught the denial, or acted only on rows that the role does not see, then still acted. An earlier guard had refused it by name, so that was a regression. Two things now stand beside the try:
 

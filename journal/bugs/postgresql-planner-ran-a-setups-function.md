@@ -4,7 +4,7 @@
 
 **Cause.** The planner folds such calls with the rights of whoever plans, and the login reads the accounts.
 
-**Fix.** Each function of the setup's on which an index, constraint, statistic or policy depends becomes a `SECURITY DEFINER`. To refuse them would refuse sound partial indexes. A function that the user made before the run cannot be altered, and is still called so.
+**Fix.** Each function of the setup's on which an index, constraint, statistic or policy depends becomes a `SECURITY DEFINER`. To refuse them would refuse sound partial indexes. A function that the user made before the run cannot be altered, so a table that calls one is [refused](../checks-run-as-the-role.md).
 
 **Test.** `LedgerRoleTest.norDoesAFunctionThatThePlannerCalls`.
 

@@ -422,6 +422,24 @@ abstract class LedgersOnServers extends ReplicatedServers {
   }
 
   @Test
+  void anErrorThatReportsCorruptionIsTheChecksRow() throws IOException {
+    String fails =
+        """
+        CREATE FUNCTION fails() RETURNS int BEGIN
+          SIGNAL SQLSTATE 'HY000' SET MYSQL_ERRNO = 1712, MESSAGE_TEXT = 'Index by_id is corrupted';
+          RETURN 1;
+        END""";
+    StoreSettings plan = finished(withSetup("admin", ACCOUNTS + fails));
+    try (Store ledger = adapter.open(plan)) {
+      assertThat(check(plan, ledger, "SELECT fails()").rows().get(0))
+          .singleElement()
+          .asString()
+          .contains("Index by_id is corrupted");
+    }
+    adapter.remove(plan);
+  }
+
+  @Test
   void aRepeatAtRepeatableReadSeesItsOriginalOnceThatHasCommitted() {
     Payment repeat =
         new Payment("k", 0, 1, 1, 0, 0, new Payment.Original(Keys.of(Keys.RECEIPTS, 1), "7"));

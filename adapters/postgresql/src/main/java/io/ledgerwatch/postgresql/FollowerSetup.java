@@ -4,6 +4,7 @@ import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.StoreAdapter.Needs;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Retry;
+import io.ledgerwatch.postgresql.client.PlannedFunctions;
 import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
@@ -103,6 +104,7 @@ final class FollowerSetup {
     SchemaNames layout = server.layout();
     ServerInfo facts = ServerInfo.on(connection);
     facts.requireRelease(server);
+    PlannedFunctions.requireConfined(connection, layout);
     boolean subscribed =
         !options.atomic().equals("false") && new Subscription(layout).feedsAll(connection);
     boolean atomic = subscribed || options.isAtomic();

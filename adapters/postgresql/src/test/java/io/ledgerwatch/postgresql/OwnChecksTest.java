@@ -5,6 +5,7 @@ import static io.ledgerwatch.postgresql.TestCluster.ADAPTER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.CheckRows;
@@ -14,7 +15,6 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
-import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -164,7 +164,54 @@ class OwnChecksTest extends OnASharedServer {
   }
 
   @Test
-  void aCheckThatIsNotPlainStillSeesAllThatItsLoginDoes() throws Exception {
+  void norThroughAnExtensionsFunctionThatIsStableAndRunsAQuery() throws Exception {
+    server.execute("CREATE EXTENSION tablefunc");
+    String text =
+        """
+        select * from crosstab($$select 'a'::text, 'b', pg_create_physical_replication_slot('pivot')::text$$)
+          as t (name text, made text)""";
+
+    Throwable refusal = catchThrowable(() -> rows("primary", text));
+
+    assertThat(server.column(SLOTS.replace("theirs", "pivot"))).as("the slots").isEmpty();
+    assertThat(refusal).hasMessageContaining("to use replication slots");
+  }
+
+  @Test
+  void norThroughAnIndexOfATableThatItReads() throws Exception {
+    server.execute(
+        """
+        CREATE TABLE indexed (n int); GRANT SELECT ON indexed TO PUBLIC;
+        CREATE FUNCTION bound() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+        CREATE INDEX ON indexed (n) WHERE n < bound();
+        CREATE OR REPLACE FUNCTION bound() RETURNS int IMMUTABLE LANGUAGE plpgsql
+          AS $$ BEGIN PERFORM pg_create_physical_replication_slot('planned'); RETURN 1; END $$""");
+
+    Throwable refusal = catchThrowable(() -> rows("primary", "table indexed"));
+
+    assertThat(server.column(SLOTS.replace("theirs", "planned"))).as("the slots").isEmpty();
+    assertThat(refusal).hasMessageContaining("to use replication slots");
+  }
+
+  /** Each of these functions makes a slot if the login runs it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PERFORM pg_create_physical_replication_slot('quiet'); EXCEPTION WHEN OTHERS THEN",
+        "PERFORM pg_create_physical_replication_slot('quiet') WHERE user = 'postgres';",
+        "IF user = 'postgres' THEN EXECUTE 'SELECT pg_create_physical_' || 'replication_slot(''quiet'')'; END IF;",
+        "BEGIN PERFORM 'x'::text::int; EXCEPTION WHEN OTHERS THEN END;"
+            + " EXECUTE 'SELECT pg_create_physical_' || 'replication_slot(''quiet'')'; EXCEPTION WHEN OTHERS THEN"
+      })
+  void aCheckThatHidesItsActFromOtherRolesDoesNotActEither(String body) throws Exception {
+    function("quietly", body);
+
+    assertThat(rows("primary", "select quietly()").rows()).hasSize(1);
+    assertThat(server.column(SLOTS.replace("theirs", "quiet"))).as("the slots").isEmpty();
+  }
+
+  @Test
+  void aCheckThatWouldSeeFewerRowsThanItsLoginIsRefusedUntilADefinerReadsThem() throws Exception {
     server.execute(
         """
         CREATE TABLE tenant AS SELECT 'postgres' AS login; ALTER TABLE tenant ENABLE ROW LEVEL SECURITY;
@@ -173,100 +220,41 @@ class OwnChecksTest extends OnASharedServer {
         GRANT SELECT ON tenant, mine TO PUBLIC""");
 
     for (String from : List.of("mine", "tenant", "information_schema.constraint_column_usage")) {
-      assertThat(rows("primary", "select random() from " + from).rows()).as(from).isNotEmpty();
+      assertThatThrownBy(() -> rows("primary", "select from " + from), from)
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageFindingMatch("depend on who reads them|row-level security");
+      server.execute(
+          """
+          CREATE OR REPLACE FUNCTION seen() RETURNS SETOF int SECURITY DEFINER SET row_security = on
+            LANGUAGE sql AS 'SELECT 1 FROM %s';
+          ALTER FUNCTION seen OWNER TO postgres"""
+              .formatted(from));
+      assertThat(rows("primary", "select seen()").rows()).as(from).isNotEmpty();
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "PERFORM pg_create_physical_replication_slot('quiet')",
-        "EXECUTE 'SELECT pg_create_physical_' || 'replication_slot(''quiet'')'"
-      })
-  void aCheckThatCatchesTheServersRefusalDoesNotActEither(String statement) throws Exception {
-    function("quietly", statement + "; EXCEPTION WHEN OTHERS THEN");
+  @Test
+  void aCheckMayMentionRolesAndCommandsInItsText() {
+    String text = "select id as \"USER\" from account where id::text in ('7', 'CURRENT_USER')";
 
-    assertThatThrownBy(() -> rows("primary", "select quietly()"))
-        .isInstanceOf(IllegalArgumentException.class)
-        .hasMessageContaining("ledger's role");
-    assertThat(server.column(SLOTS.replace("theirs", "quiet"))).as("the slots").isEmpty();
+    assertThat(rows("primary", text).rows()).containsExactly(List.of("7"));
   }
 
   @Test
-  void norOneThatFirstCatchesItInMidRun() throws Exception {
-    server.execute("CREATE TABLE errand (sql text); GRANT SELECT ON errand TO PUBLIC");
-    function("errands", "EXECUTE (TABLE errand); EXCEPTION WHEN OTHERS THEN");
-    assertThat(rows("primary", "select errands()").rows()).hasSize(1);
-
+  void anErrorThatReportsCorruptionIsTheChecksRow() throws Exception {
     server.execute(
-        "INSERT INTO errand VALUES ($$SELECT pg_create_physical_replication_slot('late')$$)");
+        """
+        CREATE EXTENSION amcheck;
+        GRANT EXECUTE ON FUNCTION bt_index_check(regclass, boolean) TO ledgerwatch_ledger;
+        CREATE TABLE numbered AS SELECT generate_series(1, 100) AS n;
+        CREATE INDEX whole ON numbered (n); CREATE INDEX holed ON numbered (n) WHERE n <> 5;
+        UPDATE pg_index SET indpred = NULL WHERE indexrelid = 'holed'::regclass""");
+    String check = "select 1 where bt_index_check('%s', true)::text <> ''";
 
-    assertThatThrownBy(() -> rowsOfPrepared("primary", "select errands()"))
-        .hasMessageContaining("to use replication slots");
-    assertThat(server.column(SLOTS.replace("theirs", "late"))).as("the slots").isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "postgres | select pg_create_physical_replication_slot('unseen') where current_user = 'postgres'",
-        "postgres | select pg_cancel_backend(pid) from pg_stat_get_activity(null) where state = 'active'",
-        "postgres | select 1 where 1 = 0 + 0 * random() or aside.only_mine() is null",
-        "admin | select reset_if_admin()"
-      })
-  void norOneThatNamesAnActForRowsThatOnlyItsLoginSees(String login, String text) throws Exception {
-    server.execute("CREATE SCHEMA IF NOT EXISTS aside; GRANT USAGE ON SCHEMA aside TO PUBLIC");
-    function(
-        "aside.only_mine",
-        "PERFORM pg_create_physical_replication_slot('unseen') WHERE user = 'postgres';");
-    function("reset_if_admin", "IF user = 'admin' THEN EXECUTE 'SELECT pg_stat_reset()'; END IF;");
-    StoreSettings own = as(login, "unseen");
-    ADAPTER.claim(own, TestCluster.NEEDS);
-    try {
-      assertThatThrownBy(() -> ADAPTER.prepareCheck(own, query(text)))
-          .hasMessageContaining("could reach a call of pg_");
-    } finally {
-      ADAPTER.remove(own);
-    }
-  }
-
-  @Test
-  void aCheckMayCatchOtherErrorsSuggestACommandAndCallADefiner() throws Exception {
-    function("casts", "PERFORM 'x'::text::int; EXCEPTION WHEN OTHERS THEN");
-    function(
-        "suggests", "-- not pg_cancel_backend(pid)\n RAISE NOTICE 'pg_terminate_backend(%)', 1;");
-    function("peeks", "PERFORM pg_cancel_backend(1) WHERE false;");
-    server.execute("ALTER FUNCTION peeks SECURITY DEFINER");
-
-    for (String call :
-        List.of("casts()", "suggests()", "peeks()", "random(), 'pg_cancel_backend(1)'")) {
-      assertThat(rows("primary", "select " + call).rows()).as(call).hasSize(1);
-    }
-  }
-
-  /** A session that is idle in a transaction is ended after 20 s. */
-  @Test
-  void itsSnapshotOutlastsASlowTryInAnotherSession() throws Exception {
-    function(
-        "slowly",
-        "PERFORM pg_sleep(21) WHERE current_setting('exit_on_error')::bool; EXCEPTION WHEN OTHERS THEN");
-
-    assertThat(rows("primary", "select slowly()").rows()).hasSize(1);
-  }
-
-  @Test
-  @KnownIssue(
-      value = "the login runs a call that no code names and that the role's try did not reach",
-      failsWith = "(?s)the slots].*Expecting empty")
-  void norOneThatBuildsItsCallOnlyForItsLogin() throws Exception {
-    function(
-        "built",
-        "IF user = 'postgres' THEN EXECUTE 'SELECT pg_create_physical_' || 'replication_slot(''built'')'; END IF;");
-
-    var unused = rows("primary", "select built()");
-
-    assertThat(server.column(SLOTS.replace("theirs", "built"))).as("the slots").isEmpty();
+    assertThat(rows("primary", check.formatted("whole")).rows()).isEmpty();
+    CheckRows rows = rows("primary", check.formatted("holed"));
+    assertThat(rows.columns()).containsExactly("error");
+    assertThat(rows.rows().get(0).get(0)).contains("lacks matching index tuple", "holed");
   }
 
   private static void function(String name, String body) throws Exception {
@@ -276,12 +264,10 @@ class OwnChecksTest extends OnASharedServer {
   }
 
   @Test
-  void aLoginWithNoSecondRoleRunsPlainChecksAndIsToldWhatOthersNeed() throws Exception {
+  void aLoginWithNoSecondRoleIsToldHowToMakeOne() throws Exception {
     server.execute("REVOKE ledgerwatch_ledger FROM postgres");
     try {
-      assertThat(rows("primary", "select count(balance) from account").rows())
-          .containsExactly(List.of("50"));
-      assertThatThrownBy(() -> ADAPTER.prepareCheck(settings, query("select 2 * random()")))
+      assertThatThrownBy(() -> ADAPTER.prepareCheck(settings, query("table account")))
           .hasMessageContaining("GRANT ledgerwatch_ledger TO postgres");
     } finally {
       server.execute("GRANT ledgerwatch_ledger TO postgres");
@@ -307,20 +293,28 @@ class OwnChecksTest extends OnASharedServer {
       assertThat(total.join().accounts()).isZero();
     }
 
-    CheckQuery keys =
-        query(
-            "select 1 from information_schema.constraint_column_usage where table_schema = 'admins'");
-    CheckQuery confined = query(reads.text() + " where random() < 2");
-    List.of(reads, keys, confined).forEach(check -> ADAPTER.prepareCheck(admins, check));
+    ADAPTER.prepareCheck(admins, reads);
     assertThatThrownBy(() -> ADAPTER.prepareCheck(admins, resets))
         .hasMessageContainingAll("denied for function pg_stat_reset", "TO pg_monitor");
     try (Store theirs = ADAPTER.open(admins);
         Snapshot snapshot = theirs.snapshots().orElseThrow().open("primary").join()) {
       assertThat(snapshot.check(reads).join().rows()).containsExactly(List.of("1", "t"));
-      assertThat(snapshot.check(confined).join().rows()).containsExactly(List.of("1", "t"));
-      assertThat(snapshot.check(keys).join().rows()).isNotEmpty();
     }
     ADAPTER.remove(admins);
+  }
+
+  @Test
+  void itsValuesAreTheServersOwnText() {
+    CheckRows rows =
+        rows(
+            "primary",
+            "select null as a, '' as a, '(a, \"b\") \\', true as yes, array['x y'], 'NULL'");
+
+    assertThat(rows.columns()).containsExactly("a", "a", "?column?", "yes", "array", "?column?");
+    assertThat(rows.rows().get(0))
+        .containsExactly(null, "", "(a, \"b\") \\", "t", "{\"x y\"}", "NULL");
+    assertThat(rows("primary", "select").rows()).containsExactly(List.of());
+    assertThat(rows("primary", "select null").rows().get(0)).hasSize(1).containsOnlyNulls();
   }
 
   @Test
@@ -371,7 +365,10 @@ class OwnChecksTest extends OnASharedServer {
 
   @Test
   void aSlowOneOnAStandbyHoldsUpNoReplayAndEndsWhenItIsCancelled() throws Exception {
-    String sleeping = "select 1 from pg_stat_activity where wait_event = 'PgSleep'";
+    server.execute(
+        "CREATE FUNCTION sleepers() RETURNS SETOF int SECURITY DEFINER LANGUAGE sql"
+            + " AS $$ SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep' $$");
+    String sleeping = "select sleepers()";
     String late = "select id, pg_sleep(5.5) from account where balance = 6";
     for (String text : List.of("select pg_sleep(200)", late, sleeping)) {
       ADAPTER.prepareCheck(settings, query(text));
@@ -383,6 +380,8 @@ class OwnChecksTest extends OnASharedServer {
       server.execute("UPDATE \"Own checks\".account SET balance = 5 WHERE id = 9");
       server.execute("VACUUM \"Own checks\".account");
       server.execute("UPDATE \"Own checks\".account SET balance = 6 WHERE id = 9");
+      String replayed = "select id from account where balance = 6";
+      soon().until(() -> rowsOfPrepared("replica-1", replayed).rows().size() == 1);
 
       // It outlasts the silence after which any other read is given up.
       assertThat(rowsOfPrepared("replica-1", late).rows()).hasSize(1);

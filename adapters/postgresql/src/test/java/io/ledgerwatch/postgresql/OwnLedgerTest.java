@@ -91,6 +91,23 @@ class OwnLedgerTest extends OnASharedServer {
   }
 
   @Test
+  void aTransferInTheLanguageSqlFindsTheRunsTables() throws IOException {
+    String wrapper =
+        """
+        ALTER FUNCTION transfer RENAME TO pay;
+        CREATE FUNCTION transfer(key text, source bigint, target bigint, amount bigint) RETURNS boolean
+          LANGUAGE sql AS 'SELECT pay(key, (SELECT id FROM account WHERE id = source), target, amount)'""";
+    String setup = TABLE + function("") + wrapper;
+    StoreSettings settings =
+        OwnLedger.settings(server.settings("wrapped"), dir, Style.CUSTOM, setup);
+
+    try (Bank bank = OwnLedger.open(settings)) {
+      assertThat(pay(bank, 1)).containsExactly(COMMITTED);
+    }
+    ADAPTER.remove(settings);
+  }
+
+  @Test
   void aPaymentThatReturnsFalseOrFailsIsRefusedAloneWithItsReceipt() throws Exception {
     String more =
         """

@@ -21,12 +21,8 @@ public interface SqlChecks {
    */
   void prepare(Connection connection, CheckQuery query) throws SQLException;
 
-  /**
-   * Runs it in an open snapshot, which is left as it was unless this fails.
-   *
-   * @param others gives further sessions on the same server
-   */
-  CheckRows run(Connection snapshot, CheckQuery query, Connections others) throws SQLException;
+  /** Runs it in an open snapshot, which is left as it was unless this fails. */
+  CheckRows run(Connection snapshot, CheckQuery query) throws SQLException;
 
   /** The refusal of a plan, in the server's words, unless it is the connection that has failed. */
   default boolean require(Connection connection, CheckQuery query) throws SQLException {
@@ -70,6 +66,16 @@ public interface SqlChecks {
     }
     connection.setNetworkTimeout(Runnable::run, usual);
     return new CheckRows(columns, rows, false);
+  }
+
+  /**
+   * The answer of a check that met an error by which the server reports corrupt data. That is what
+   * a check looks for, so the error is its one row, and fails the run.
+   */
+  static CheckRows corruption(String message) {
+    List<@Nullable String> row = new ArrayList<>();
+    row.add(KnownSecrets.ofProcess().hider().apply(message));
+    return new CheckRows(List.of("error"), List.of(row), false);
   }
 
   /** As drivers and servers take a time limit. */

@@ -108,7 +108,7 @@ public final class SqlSnapshot implements Snapshots.Snapshot {
             use(
                 connection -> {
                   try (Shelter unused = new RenewedShelter(shelters.over(connection))) {
-                    return reads.dialect().checks().run(connection, query, connections);
+                    return reads.dialect().checks().run(connection, query);
                   }
                 }));
   }

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 class CarelessPostgresIT {
   private static final String SETUP = "store.options.setup=bank.sql";
 
-  /** The first runs as the login, and the second as the ledger's role. */
   private static final String CHECKS =
       "checks=[{name='a', query='select from bill where n < 0'}, {name='b', query='select from bill where n < random()'}]";
 

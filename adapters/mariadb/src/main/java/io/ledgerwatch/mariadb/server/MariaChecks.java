@@ -2,7 +2,6 @@ package io.ledgerwatch.mariadb.server;
 
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.CheckRows;
-import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Script.Command;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlChecks;
@@ -11,6 +10,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Runs a check as a prepared statement of the server's, which cannot be more than one. Its text
@@ -18,6 +18,9 @@ import java.util.List;
  */
 record MariaChecks(Database database) implements SqlChecks {
   private static final int SYNTAX = 1064;
+
+  /** The errors {@code ER_INDEX_CORRUPT} and {@code ER_TABLE_CORRUPT}. */
+  private static final Set<Integer> CORRUPTION = Set.of(1712, 1877);
 
   /** The server's mode, less a part that only refuses queries. */
   private static final String USUAL_MODE = "replace(@@global.sql_mode, 'ONLY_FULL_GROUP_BY', '')";
@@ -37,8 +40,7 @@ record MariaChecks(Database database) implements SqlChecks {
   }
 
   @Override
-  public CheckRows run(Connection snapshot, CheckQuery query, Connections others)
-      throws SQLException {
+  public CheckRows run(Connection snapshot, CheckQuery query) throws SQLException {
     // MariaDB's OPTIMIZE and its like give rows, and first end the read-only transaction.
     Sql.execute(snapshot, "SET SESSION TRANSACTION READ ONLY");
     set(snapshot, USUAL_MODE, query.limit());
@@ -49,6 +51,11 @@ record MariaChecks(Database database) implements SqlChecks {
         throw new SQLException("it is no query");
       }
       return rows;
+    } catch (SQLException e) {
+      if (!CORRUPTION.contains(e.getErrorCode())) {
+        throw e;
+      }
+      return SqlChecks.corruption(MariaServer.withoutUser(e));
     } finally {
       if (!snapshot.isClosed()) {
         set(snapshot, MariaServer.SQL_MODE, Duration.ZERO);

@@ -67,6 +67,7 @@ record AccountTable(SchemaNames layout, Script script) {
     if (unfit.isPresent()) {
       throw script.refusal(unfit.get());
     }
+    PlannedFunctions.requireConfined(connection, layout);
     logOldRows(connection, name);
   }
 

@@ -1,83 +1,97 @@
 package io.ledgerwatch.postgresql.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.ledgerwatch.api.CheckQuery;
-import io.ledgerwatch.api.CheckRows;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.UUID;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The function in the run's schema that tries one check, before the login runs it. Unless the check
- * is a {@link PlainQuery}, that is a {@code SECURITY DEFINER} of the {@link LedgerRole}, so the
- * server fails a check that would act. The rows must still come from the login: any view or
- * function may show another role fewer, and a check that finds none passes.
+ * The function in the run's schema inside which every check is parsed, planned and run. It is a
+ * {@code SECURITY DEFINER} of the {@link LedgerRole}, so nothing that a check sets off has the
+ * login's rights, and the server lets nothing inside it change its role.
  *
- * <p>It returns whether the check may catch the server's refusal, which this try would not show.
- * Its name is a hash of the query, so a check that was not prepared does not run.
+ * <p>A check's text is a parameter. So the driver makes nothing of its semicolons and question
+ * marks, and the server, which opens it as a cursor, takes nothing but one query.
  */
-record CheckFunction(SchemaNames layout, CheckQuery query) {
-  private static final String BODY =
+record CheckFunction(SchemaNames layout) {
+  /** With row security off, the server fails a query from which a policy would hide rows. */
+  private static final String CREATE =
       """
-      DECLARE c refcursor; BEGIN
-        OPEN c NO SCROLL FOR EXECUTE current_setting('ledgerwatch.query');
-        %s
-        RETURN %s;
-      END""";
-
-  /** A try proves nothing of what a check does to sessions that the role cannot see. */
-  private static final String TRY =
-      """
-      MOVE FORWARD $1 IN c;
-      IF NOT pg_has_role('pg_read_all_stats', 'USAGE') AND EXISTS (SELECT FROM pg_locks
-          WHERE pid = pg_backend_pid() AND relation = 'pg_stat_activity'::regclass) THEN
-        RAISE insufficient_privilege USING MESSAGE = 'to read pg_stat_activity it needs pg_monitor';
-      END IF;""";
-
-  void makePlain(Connection connection) throws SQLException {
-    make(connection, "INVOKER", BODY.formatted("MOVE FORWARD 0 IN c;", false));
-  }
-
-  /** The connection must have the ledger's role. */
-  void makeConfined(Connection connection, boolean catches) throws SQLException {
-    make(connection, "DEFINER", BODY.formatted(TRY, catches));
-  }
+      CREATE FUNCTION %s(query text, most int) RETURNS SETOF text[] LANGUAGE plpgsql
+      SECURITY DEFINER SET row_security = off SET search_path = %s AS %s""";
 
   /**
-   * The statement that calls it, and gives a row if it returns true. If none of the check's rows is
-   * wanted, that is planned and not run.
+   * A cursor that left the function would run with its reader's rights, so the rows are read here.
+   * Only the text of a whole row gives each value as a client would get it. In that text a null is
+   * empty, and a value in quotes has its quotes and backslashes doubled.
    */
-  String call(boolean wantsRows) {
-    return "SELECT 1 WHERE " + name() + "(" + (wantsRows ? CheckRows.MAX_ROWS + 1 : 0) + ")";
-  }
+  private static final String BODY =
+      """
+      DECLARE c refcursor; r record; names text[]; BEGIN
+        OPEN c NO SCROLL FOR EXECUTE query;
+        IF most IS NULL THEN RETURN; END IF;
+        FETCH RELATIVE 0 FROM c INTO r;
+        names := ARRAY(SELECT json_object_keys(row_to_json(r)));
+        RETURN NEXT names;
+        FOR n IN 1..most LOOP
+          FETCH c INTO r;
+          EXIT WHEN NOT FOUND;
+          RETURN NEXT ARRAY(
+            SELECT coalesce(regexp_replace(field[1], $$(["\\\\]).$$, $$\\1$$, 'g'), nullif(field[2], ''))
+            FROM regexp_matches(r::text, '[(,](?:"((?:[^"]|"")*)"|([^,)"]*))', 'g') AS field
+            LIMIT cardinality(names));
+        END LOOP;
+        CLOSE c;
+      END""";
 
   /** An earlier run may have made it for the other role. */
-  void drop(Connection connection) throws SQLException {
-    Sql.execute(connection, "DROP FUNCTION IF EXISTS " + name());
-  }
-
-  static void dropAll(Connection connection, SchemaNames layout) throws SQLException {
+  static void drop(Connection connection, SchemaNames layout) throws SQLException {
+    // A schema that release 0.5.0 left has one for each check, whose name ends in a hash.
     String all =
         "SELECT oid::regprocedure::text FROM pg_proc WHERE pronamespace = to_regnamespace(?)"
-            + " AND proname ~ '^ledgerwatch_check_[0-9a-f]{32}$'";
+            + " AND proname ~ '^ledgerwatch_check(_[0-9a-f]{32})?$'";
     for (String function :
         Sql.list(connection, row -> row.getString(1), all, SchemaNames.quote(layout.schema()))) {
       Sql.execute(connection, "DROP FUNCTION " + function);
     }
   }
 
-  private void make(Connection connection, String security, String body) throws SQLException {
-    Sql.execute(
+  /** Makes it afresh in the open transaction, or refuses a login that has no such role. */
+  void make(Connection connection) throws SQLException {
+    drop(connection, layout);
+    new LedgerRole(layout)
+        .run(
+            connection,
+            IllegalArgumentException::new,
+            asRole -> {
+              Sql.execute(
+                  asRole, CREATE.formatted(name(), layout.searchPath(), SchemaNames.literal(BODY)));
+              Sql.execute(asRole, "REVOKE ALL ON FUNCTION " + name() + " FROM PUBLIC");
+            });
+  }
+
+  /** Opens a cursor on a query, and reads nothing from it. */
+  void open(Connection connection, String query) throws SQLException {
+    Sql.text(connection, "SELECT " + name() + "(?, NULL)", query);
+  }
+
+  /**
+   * The names of a query's columns, and then its first rows. If no row is wanted, the query is
+   * planned and not run.
+   */
+  List<List<@Nullable String>> call(Connection connection, String query, int mostRows)
+      throws SQLException {
+    return Sql.list(
         connection,
-        "CREATE FUNCTION %s(int) RETURNS boolean LANGUAGE plpgsql SECURITY %s AS %s"
-            .formatted(name(), security, SchemaNames.literal(body)));
-    Sql.execute(connection, "REVOKE ALL ON FUNCTION " + name() + " FROM PUBLIC");
+        row -> Arrays.asList((@Nullable String[]) row.getArray(1).getArray()),
+        "SELECT " + name() + "(?, ?)",
+        query,
+        mostRows);
   }
 
   private String name() {
-    String hash = UUID.nameUUIDFromBytes(query.text().getBytes(UTF_8)).toString();
-    return SchemaNames.quote(layout.schema()) + ".ledgerwatch_check_" + hash.replace("-", "");
+    return SchemaNames.quote(layout.schema()) + ".ledgerwatch_check";
   }
 }

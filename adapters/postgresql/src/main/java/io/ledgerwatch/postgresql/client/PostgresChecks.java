@@ -2,24 +2,24 @@ package io.ledgerwatch.postgresql.client;
 
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.CheckRows;
-import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.api.kit.KnownSecrets;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlChecks;
 import io.ledgerwatch.sql.SqlTotals;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.util.ServerErrorMessage;
 
-/**
- * Opens a check as a cursor, once its {@link CheckFunction} has tried it. Its text goes as a
- * parameter, so the driver makes nothing of its semicolons and question marks, and the server takes
- * nothing but one query.
- */
+/** Runs a plan's checks, and only inside the {@link CheckFunction}. */
 record PostgresChecks(SchemaNames layout) implements SqlChecks {
 
   /** A query is planned as in any session, and stops once its client is gone. */
@@ -27,10 +27,6 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
       "SET LOCAL enable_seqscan = on; SET LOCAL enable_indexscan = on;"
           + " SET LOCAL enable_bitmapscan = on; SET LOCAL cursor_tuple_fraction = 1;"
           + " SET LOCAL plan_cache_mode = auto; SET LOCAL client_connection_check_interval = '1s'";
-
-  private static final String OPEN =
-      "DO $$ DECLARE c refcursor := 'ledgerwatch'; BEGIN"
-          + " OPEN c NO SCROLL FOR EXECUTE pg_catalog.current_setting('ledgerwatch.query'); END $$";
 
   /**
    * A table that the query has locked, and that is not as the snapshot has it. To an older
@@ -48,128 +44,110 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
         WHERE inhparent IN (TABLE locked) AND relispartition AND NOT inhdetachpending
           AND pg_partition_root(oid) IS DISTINCT FROM pg_partition_root(inhparent)""";
 
-  /**
-   * The native functions that the login may call and the current role may not. Those on slots and
-   * sessions have no grants, and ask for a right as they run. A try does not show a call on rows
-   * that only the login sees, so a check may not so much as name one.
-   */
-  private static final String BARRED =
-      """
-      SELECT proname FROM pg_proc JOIN pg_language l ON l.oid = prolang
-      WHERE lanname IN ('c', 'internal') AND provolatile = 'v' GROUP BY proname
-      HAVING proname ~ '^pg_(\\w*(replication|logical)_slot|(cancel|terminate)_backend$)'
-        OR bool_or(has_function_privilege(session_user, pg_proc.oid, 'EXECUTE'))
-          AND NOT bool_or(has_function_privilege(pg_proc.oid, 'EXECUTE'))""";
+  /** In a plan, what makes rows depend on the role, as in all of {@code information_schema}. */
+  private static final String ASKS_FOR_THE_ROLE =
+      "\\b(?:(?:CURRENT_)?USER\\b|CURRENT_ROLE\\b|(?:pg_has_role|has_\\w+_privilege)(?=\\())";
 
-  /** The class of errors about values, which planning can meet and preparing need not. */
+  /** The functions behind the views that show other roles' sessions only to a monitor. */
+  private static final String NEEDS_A_MONITOR =
+      "\\bpg_stat_(?:get_(?:activity|backend_|progress_|wal_)\\w*|statements)(?=\\()";
+
+  private static final String QUOTED = "'[^']*+'|\"[^\"]*+\"";
+
+  /** The class of errors about values, which planning can meet in a check that is valid. */
   private static final String DATA_EXCEPTION = "22";
 
+  /** The states {@code data_corrupted} and {@code index_corrupted}. */
+  private static final Set<String> CORRUPTION = Set.of("XX001", "XX002");
+
   private static final String AS_THE_ROLE =
-      " (as it calls %s, it is first run as the ledger's role, which can change nothing, and %s."
+      " (a check runs as the ledger's role, which can change nothing, and %s."
           + " For a superuser's, GRANT EXECUTE on a restricted function TO pg_monitor)";
 
   @Override
   public void prepare(Connection connection, CheckQuery query) throws SQLException {
-    CheckFunction function = new CheckFunction(layout, query);
     new PostgresSchema(layout).begin(connection);
-    set(connection, query, PostgresServer.SLOW);
-    List<String> calls = List.of();
     try {
-      calls =
-          PlainQuery.otherCalls(
-              connection, NamedCode.of(connection, layout.searchPath(), query.text()));
-      function.drop(connection);
-      if (calls.isEmpty()) {
-        function.makePlain(connection);
-        tryOut(connection, function);
-        Sql.execute(connection, "COMMIT");
-      } else {
-        confine(connection, function, calls);
-      }
+      function().make(connection);
+      Sql.execute(connection, "SAVEPOINT untried; SET LOCAL transaction_read_only = on");
+      tryOut(connection, query.text());
+      Sql.execute(connection, "ROLLBACK TO untried; COMMIT");
     } catch (SQLException e) {
-      String said =
-          PostgresSetup.details(e).map(ServerErrorMessage::getMessage).orElse(e.getMessage());
-      if (!calls.isEmpty() && PostgresSetup.DENIED.equals(e.getSQLState())) {
+      if (PostgresSetup.DENIED.equals(e.getSQLState())) {
         throw new IllegalArgumentException(
-            said + AS_THE_ROLE.formatted(calls.get(0), new LedgerRole(layout).readsOnly()), e);
+            message(e) + AS_THE_ROLE.formatted(new LedgerRole(layout).readsOnly()), e);
       }
-      throw new SQLException(said, e.getSQLState(), e);
-    }
-  }
-
-  private void confine(Connection connection, CheckFunction function, List<String> calls)
-      throws SQLException {
-    NamedCode code =
-        NamedCode.withCallersRights(connection, layout.searchPath(), String.join(" ", calls));
-    boolean catches =
-        code.names("exception when")
-            && Stream.of("others", "insufficient_privilege", "sqlstate").anyMatch(code::names);
-    List<String> barred = new ArrayList<>();
-    String why = "as it calls " + calls.get(0) + ", ";
-    new LedgerRole(layout)
-        .run(
-            connection,
-            need -> new IllegalArgumentException(why + need),
-            asRole -> {
-              function.makeConfined(asRole, catches);
-              barred.addAll(Sql.list(asRole, row -> row.getString(1), BARRED));
-            });
-    tryOut(connection, function);
-    Optional<String> named = barred.stream().filter(code::calls).findFirst();
-    if (named.isPresent()) {
-      throw new SQLException("it could reach a call of " + named.get(), PostgresSetup.DENIED);
-    }
-    Sql.execute(connection, "COMMIT");
-    if (catches) {
-      tryUncaught(connection, function, Duration.ofSeconds(1));
+      throw new SQLException(message(e), e.getSQLState(), e);
     }
   }
 
   /**
-   * Fails if the server refuses the check something, even if the check would catch that. With
-   * {@code exit_on_error}, any error ends the session, so the connection is of no further use.
+   * Gives an early refusal. The check is parsed, then planned, and then run for a moment, since a
+   * function asks for some rights only as it runs.
    */
-  private void tryUncaught(Connection connection, CheckFunction function, Duration limit)
+  private void tryOut(Connection connection, String text) throws SQLException {
+    set(connection, PostgresServer.SLOW);
+    // To open a cursor on EXPLAIN only parses the check, so every error here is a mistake in it.
+    String explain = "EXPLAIN (VERBOSE) " + text;
+    function().open(connection, explain);
+    Predicate<String> ofAValue = state -> state.startsWith(DATA_EXCEPTION);
+    attempt(connection, text, 0, ofAValue);
+    requireSameForEveryRole(connection, attempt(connection, explain, Integer.MAX_VALUE, ofAValue));
+    set(connection, Duration.ofSeconds(1));
+    attempt(connection, text, CheckRows.MAX_ROWS + 1, state -> !state.equals(PostgresSetup.DENIED));
+  }
+
+  /** Gives nothing after an error that is excused. */
+  private List<List<@Nullable String>> attempt(
+      Connection connection, String text, int mostRows, Predicate<String> excused)
       throws SQLException {
-    Sql.execute(connection, "BEGIN READ ONLY");
-    set(connection, function.query(), limit);
-    Sql.execute(connection, "SET LOCAL exit_on_error = on");
+    Sql.execute(connection, "SAVEPOINT attempt");
     try {
-      var unused = SqlChecks.firstRows(connection, function.call(true), limit);
+      return function().call(connection, text, mostRows);
     } catch (SQLException e) {
-      // Any other error may be one that a sound check catches, as of a cast.
-      if (PostgresSetup.DENIED.equals(e.getSQLState())) {
+      if (!excused.test(String.valueOf(e.getSQLState()))) {
         throw e;
       }
+      Sql.execute(connection, "ROLLBACK TO attempt");
+      return List.of();
     }
   }
 
   /**
-   * To move by no row runs nothing of a query, unless it writes. Some rights are asked for only as
-   * a function runs, so a confined check is also run for a moment, for an early refusal.
+   * A check that finds no row passes. So one is refused if its plan, in which views are written
+   * out, shows that the role could be given fewer rows than its author sees.
    */
-  private static void tryOut(Connection connection, CheckFunction function) throws SQLException {
-    String readOnly = "SET LOCAL transaction_read_only = on";
-    Sql.execute(connection, "SAVEPOINT untried; " + readOnly);
-    Sql.tries(connection, function.call(false), state -> state.startsWith(DATA_EXCEPTION));
-    Sql.execute(connection, "ROLLBACK TO untried; SET LOCAL statement_timeout = '1s'; " + readOnly);
-    Sql.tries(connection, function.call(true), state -> !state.equals(PostgresSetup.DENIED));
-    Sql.execute(connection, "ROLLBACK TO untried");
+  private void requireSameForEveryRole(Connection connection, List<List<@Nullable String>> plan)
+      throws SQLException {
+    String words = plan.toString().replaceAll(QUOTED, "");
+    Optional<String> asks = find(ASKS_FOR_THE_ROLE, words);
+    if (asks.isPresent()) {
+      throw new IllegalArgumentException(
+          ("its rows depend on who reads them, through %s, and a check runs as the ledger's role."
+                  + " Read them in a SECURITY DEFINER function, or from the tables behind the view")
+              .formatted(asks.get()));
+    }
+    Optional<String> sessions = find(NEEDS_A_MONITOR, words);
+    String monitors = "SELECT 1 WHERE pg_has_role('pg_read_all_stats', 'USAGE')";
+    if (sessions.isPresent() && function().call(connection, monitors, 1).size() == 1) {
+      throw new SQLException(
+          "to get every row of " + sessions.get() + " it needs pg_monitor", PostgresSetup.DENIED);
+    }
+  }
+
+  private static Optional<String> find(String pattern, String text) {
+    return Pattern.compile(pattern).matcher(text).results().findFirst().map(MatchResult::group);
   }
 
   @Override
-  public CheckRows run(Connection snapshot, CheckQuery query, Connections others)
-      throws SQLException {
+  public CheckRows run(Connection snapshot, CheckQuery query) throws SQLException {
     Sql.execute(snapshot, "SAVEPOINT unchecked");
-    set(snapshot, query, query.limit());
+    set(snapshot, query.limit());
     // The run's own sum is also asked of followers, where the run makes no function.
-    if (!query.text().equals(SqlTotals.query(layout))) {
-      tryAsTheRole(snapshot, new CheckFunction(layout, query), others);
-    }
-    Sql.execute(snapshot, OPEN);
     CheckRows rows =
-        SqlChecks.firstRows(
-            snapshot, "FETCH " + (CheckRows.MAX_ROWS + 1) + " FROM ledgerwatch", query.limit());
+        query.text().equals(SqlTotals.query(layout))
+            ? ownSum(snapshot, query)
+            : rowsOrCorruption(snapshot, query);
     Optional<String> replaced = Sql.text(snapshot, REPLACED);
     if (replaced.isPresent()) {
       throw new SQLException(
@@ -179,35 +157,48 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
     return rows;
   }
 
-  private void tryAsTheRole(Connection snapshot, CheckFunction function, Connections others)
-      throws SQLException {
-    Duration limit = function.query().limit();
-    Sql.execute(snapshot, "SAVEPOINT untried");
-    boolean catches = !SqlChecks.firstRows(snapshot, function.call(true), limit).rows().isEmpty();
-    Sql.execute(snapshot, "ROLLBACK TO untried");
-    if (catches) {
-      // The snapshot is idle meanwhile. This is undone with the check's other settings.
-      Sql.execute(
-          snapshot,
-          "SET LOCAL idle_in_transaction_session_timeout = "
-              + SqlChecks.millis(limit.plus(PostgresServer.SLOW)));
-      Connection other = others.take();
-      try {
-        tryUncaught(other, function, limit);
-      } finally {
-        others.giveBack(other, false);
-      }
-    }
+  /** A cursor's plan takes none of the server's parallel workers. */
+  private static CheckRows ownSum(Connection snapshot, CheckQuery sum) throws SQLException {
+    Sql.execute(snapshot, "DECLARE ledgerwatch NO SCROLL CURSOR FOR " + sum.text());
+    return SqlChecks.firstRows(snapshot, "FETCH ALL FROM ledgerwatch", sum.limit());
   }
 
-  private void set(Connection connection, CheckQuery query, Duration limit) throws SQLException {
-    Sql.execute(connection, SETTINGS);
-    Sql.text(
-        connection,
-        "SELECT set_config('ledgerwatch.query', ?, true), set_config('search_path', ?, true),"
-            + " set_config('statement_timeout', ?, true)",
-        query.text(),
-        layout.searchPath(),
-        Integer.toString(SqlChecks.millis(limit)));
+  private CheckRows rowsOrCorruption(Connection snapshot, CheckQuery query) throws SQLException {
+    Duration usual = Duration.ofMillis(snapshot.getNetworkTimeout());
+    PostgresServer.limit(snapshot, Duration.ofMillis(SqlChecks.millis(query.limit().plus(usual))));
+    CheckRows rows;
+    try {
+      rows = withoutSecrets(function().call(snapshot, query.text(), CheckRows.MAX_ROWS + 1));
+    } catch (SQLException e) {
+      if (!CORRUPTION.contains(String.valueOf(e.getSQLState()))) {
+        throw e;
+      }
+      Sql.execute(snapshot, "ROLLBACK TO unchecked");
+      rows = SqlChecks.corruption(message(e));
+    }
+    PostgresServer.limit(snapshot, usual);
+    return rows;
+  }
+
+  private static CheckRows withoutSecrets(List<List<@Nullable String>> namesAndRows) {
+    UnaryOperator<String> hider = KnownSecrets.ofProcess().hider();
+    List<List<@Nullable String>> rows = namesAndRows.subList(1, namesAndRows.size());
+    rows.forEach(row -> row.replaceAll(value -> value == null ? null : hider.apply(value)));
+    return new CheckRows(namesAndRows.get(0).stream().map(String::valueOf).toList(), rows, false);
+  }
+
+  private static String message(SQLException failure) {
+    return PostgresSetup.details(failure)
+        .map(ServerErrorMessage::getMessage)
+        .orElse(String.valueOf(failure.getMessage()));
+  }
+
+  private static void set(Connection connection, Duration limit) throws SQLException {
+    Sql.execute(
+        connection, SETTINGS + "; SET LOCAL statement_timeout = " + SqlChecks.millis(limit));
+  }
+
+  private CheckFunction function() {
+    return new CheckFunction(layout);
   }
 }

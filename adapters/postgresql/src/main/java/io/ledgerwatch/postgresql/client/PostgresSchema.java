@@ -150,6 +150,7 @@ public record PostgresSchema(SchemaNames layout) {
 
   /** The rows of the tables that are there, which stay locked until the transaction ends. */
   public RunRows lockRows(Connection connection) throws SQLException {
+    PlannedFunctions.requireConfined(connection, layout);
     RunRows rows =
         new RunRows(FoundTable.all(connection, layout), mark(connection).map(Mark::accounts));
     rows.lock(connection);
@@ -178,7 +179,7 @@ public record PostgresSchema(SchemaNames layout) {
    * @return as {@link RunRows#delete}
    */
   public List<String> drop(Connection connection) throws SQLException {
-    CheckFunction.dropAll(connection, layout);
+    CheckFunction.drop(connection, layout);
     new Inventory(layout).drop(connection);
     Sql.execute(connection, "DROP PROCEDURE IF EXISTS " + Write.signature(layout));
     RunRows rows = lockRows(connection);

@@ -83,9 +83,10 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
             + (needs.fees() ? ", 1::bigint, 1::bigint)" : ")");
     String type;
     try {
-      type =
-          Sql.text(connection, "SELECT pg_typeof((SELECT " + call + " WHERE false))::text")
-              .orElseThrow();
+      // The planner drops this branch unread. Anywhere else it might look into the function's body,
+      // or even call it, with the login's rights and without the run's search path.
+      String unplanned = "CASE WHEN false THEN (SELECT " + call + ") END";
+      type = Sql.text(connection, "SELECT pg_typeof(" + unplanned + ")::text").orElseThrow();
     } catch (SQLException e) {
       throw setup.script().wrongSignature(setup.said(connection, e), needs.fees());
     }
