@@ -19,3 +19,16 @@ The login stays until `clean`. Dropping it when the run ends would leave routine
 Two things were not as expected. MariaDB lets a login add a foreign key to a table that it can only read, so the rehearsal looks for those. And a new MariaDB opens the databases named `test` to every login, which counts only while they hold something.
 
 Any login may change its own password, and no privilege governs that. A setup that runs as the plan's login still can.
+
+## No login replicates any more
+
+The login that stayed as a definer had to reach every replica, and one that may not apply a `GRANT` [stops for good](bugs/mysql-login-stops-an-unlisted-replica.md). The run asked each member and follower for its filters and its applier's rights, and counted the replicas that were connected. That still missed a replica that was away, and refused replicas that would have come to no harm.
+
+| option | why not, or why |
+|---|---|
+| ask more of the servers | None of them knows a replica that is away. |
+| make the login on each member, outside the binlog | A replica that the plan does not list would get triggers whose definer it lacks, and `super_read_only` forbids it. |
+| keep the replicated login for throwaway clusters | Their own login can change only the run's database, so only tests would ever have reached that code. |
+| refuse, and print the statements that make a confined login | Chosen. The user knows the replicas, and makes one login once. |
+
+So the paragraphs above on definers describe what is gone, with the remaking of `INVOKER` routines and the questions to replicas. A setup of plain tables still gets its login outside the binlog. `clean` still drops a login that release 0.5.0 left.

@@ -174,7 +174,6 @@ public interface StoreAdapter {
    * @param workerNodes how many processes write, each with connections of its own
    * @param auditors how many processes read every copy
    * @param fees whether each transfer also pays a fee to a third account
-   * @param followers those of the store's own kind, which may be its replicas
    */
   record Needs(
       long accounts,
@@ -183,20 +182,7 @@ public interface StoreAdapter {
       Duration history,
       int workerNodes,
       int auditors,
-      boolean fees,
-      List<StoreSettings> followers) {
-
-    /** With no followers. */
-    public Needs(
-        long accounts,
-        long rate,
-        Duration duration,
-        Duration history,
-        int workerNodes,
-        int auditors,
-        boolean fees) {
-      this(accounts, rate, duration, history, workerNodes, auditors, fees, List.of());
-    }
+      boolean fees) {
 
     /** With no fees. */
     public Needs(
@@ -215,11 +201,7 @@ public interface StoreAdapter {
     }
 
     public Needs withAccounts(long other) {
-      return new Needs(other, rate, duration, history, workerNodes, auditors, fees, followers);
-    }
-
-    public Needs withFollowers(List<StoreSettings> others) {
-      return new Needs(accounts, rate, duration, history, workerNodes, auditors, fees, others);
+      return new Needs(other, rate, duration, history, workerNodes, auditors, fees);
     }
   }
 }

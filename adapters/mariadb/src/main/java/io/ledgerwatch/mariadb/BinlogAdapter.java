@@ -27,7 +27,6 @@ import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.mariadb.server.ReplicationMode;
 import io.ledgerwatch.mariadb.server.StartNote;
 import io.ledgerwatch.sql.Connections;
-import io.ledgerwatch.sql.Script;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.WriteEndpoint;
 import java.sql.Connection;
@@ -176,7 +175,7 @@ abstract class BinlogAdapter implements StoreAdapter {
     warnings.addAll(refusing(() -> arrangement(settings).check(nodes)));
     first(settings).pooler().ifPresent(pooler -> requireLeadsHere(settings, pooler));
     setup.ifPresent(own -> KeptPassword.requireUnmentioned(own.script()));
-    Optional<SetupLogin> login = setup.flatMap(own -> setupLogin(settings, own, needs));
+    Optional<SetupLogin> login = setup.flatMap(own -> setupLogin(settings, own));
     dropLedger(settings, false);
     Contents contents = contents(settings);
     onSchema(settings, (schema, on) -> schema.claim(on, contents));
@@ -192,8 +191,11 @@ abstract class BinlogAdapter implements StoreAdapter {
     return List.copyOf(warnings);
   }
 
-  /** One is needed if the plan's login may change more than the run's database, on any member. */
-  private Optional<SetupLogin> setupLogin(StoreSettings settings, MariaSetup setup, Needs needs) {
+  /**
+   * One is needed if the plan's login may change more than the run's database, on any member. The
+   * run is refused unless that login can be kept from every replica.
+   */
+  private Optional<SetupLogin> setupLogin(StoreSettings settings, MariaSetup setup) {
     Optional<String> beyond =
         MariaServer.all(product, settings).stream()
             .flatMap(
@@ -203,67 +205,10 @@ abstract class BinlogAdapter implements StoreAdapter {
     if (beyond.isEmpty()) {
       return Optional.empty();
     }
-    List<MariaServer> members = MariaServer.all(product, settings);
-    SetupLogin login = new SetupLogin(plain(settings), List.of());
-    onSchema(settings, (schema, on) -> login.requireMaker(on, beyond.get()));
-    Optional<Script.Command> withDefiner = setup.firstWithDefiner();
     MariaServer source = first(settings);
-    if (withDefiner.isEmpty()
-        && source.options().replication() != ReplicationMode.GALERA
-        && onMember(settings, source, new Grants(plain(settings))::maySkipTheBinlog)) {
-      return Optional.of(new SetupLogin(plain(settings), List.of(source)));
-    }
-    if (hasUnlistedReplica(settings, needs.followers())) {
-      throw setup
-          .script()
-          .refusal(
-              withDefiner.map(Script.Command::offset).orElse(0),
-              ("this needs a login of its own, which could stop a replica that is not in store.endpoints."
-                      + " List every replica, there or as a follower that shows that it applies logins, or use a login whose only right to change anything is GRANT ALL ON %s.*")
-                  .formatted(plain(settings).quoted()));
-    }
-    for (MariaServer server : members) {
-      onMember(
-          settings,
-          server,
-          on -> {
-            login.requireReplicated(on, server);
-            return true;
-          });
-    }
+    SetupLogin login = new SetupLogin(plain(settings), List.of(source));
+    onSchema(settings, (schema, on) -> login.requirePossible(on, setup, beyond.get()));
     return Optional.of(login);
-  }
-
-  /** Only MySQL's count: a replica of MariaDB's may apply anything. */
-  private boolean hasUnlistedReplica(StoreSettings settings, List<StoreSettings> followers) {
-    if (product == Product.MARIADB) {
-      return false;
-    }
-    List<String> ids = new ArrayList<>();
-    List<String> replicas = new ArrayList<>();
-    for (MariaServer member : MariaServer.all(product, settings)) {
-      ids.add(onMember(settings, member, SetupLogin::serverId));
-      replicas.addAll(onMember(settings, member, SetupLogin::replicaIds));
-    }
-    for (StoreSettings follower : followers) {
-      for (MariaServer server : MariaServer.all(product, follower)) {
-        try {
-          server.once(
-              TRIAL,
-              on -> {
-                if (replicas.contains(SetupLogin.serverId(on))
-                    && Filters.excludingLogins(on, product).isEmpty()) {
-                  replicas.addAll(SetupLogin.replicaIds(on));
-                  ids.add(SetupLogin.serverId(on));
-                }
-                return true;
-              });
-        } catch (StoreException ignored) {
-          // One that is away, or whose login may not ask, is as any other replica.
-        }
-      }
-    }
-    return !ids.containsAll(replicas);
   }
 
   /** No transaction can undo a setup, so what a faulty one has made is removed. */
@@ -287,9 +232,6 @@ abstract class BinlogAdapter implements StoreAdapter {
                 setup.run(script, keeper);
               } finally {
                 new KeptPassword(source, setup.script()).requireUnchanged(on);
-              }
-              if (login.isPresent()) {
-                login.get().confineRoutines(keeper);
               }
               setup.rehearse(keeper, needs, settings.style());
             }

@@ -1,7 +1,6 @@
 package io.ledgerwatch.mariadb;
 
 import io.ledgerwatch.mariadb.server.Database;
-import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.mariadb.server.ReplicaChannel;
 import io.ledgerwatch.sql.Sql;
@@ -46,30 +45,6 @@ record Filters(Map<String, String> settings) {
             database,
             product == Product.MYSQL ? ReplicaChannel.all(connection, product) : List.of(),
             members);
-  }
-
-  /**
-   * The setting by which a node would skip a new login, or stop at it, if any does. Only filters on
-   * tables apply to statements on accounts.
-   */
-  static Optional<String> excludingLogins(Connection connection, Product product)
-      throws SQLException {
-    if (product == Product.MARIADB) {
-      return new Filters(MariaServer.variables(connection)).byGrantTables().findFirst();
-    }
-    String limitedApplier =
-        "SELECT 'PRIVILEGE_CHECKS_USER' FROM performance_schema.replication_applier_configuration"
-            + " WHERE privilege_checks_user IS NOT NULL";
-    return Stream.concat(
-            ReplicaChannel.all(connection, product).stream()
-                .flatMap(channel -> new Filters(channel.columns()).byGrantTables()),
-            Sql.text(connection, limitedApplier).stream())
-        .findFirst();
-  }
-
-  private Stream<String> byGrantTables() {
-    return Stream.of("mysql.user", "mysql.db", "mysql.global_priv")
-        .flatMap(table -> byTable(table).stream());
   }
 
   /**

@@ -26,10 +26,10 @@ record MariaInventory(Database database) {
   static final String COLUMNS =
       ", kind text, name text CHARSET utf8mb4, stamp longtext CHARSET utf8mb4";
 
-  /** The kind of a {@link SetupLogin}, which is listed by its host. */
+  /** The kind of a {@link SetupLogin} that release 0.5.0 made through the binlog. */
   static final String LOGIN = "LOGIN";
 
-  /** That of one which was made on each member by itself. */
+  /** That of one which was made outside the binlog. Each is listed by its host. */
   static final String UNLOGGED_LOGIN = "UNLOGGED LOGIN";
 
   /** The kind of the one row that {@link #announce} writes. Its name is a time in seconds. */
@@ -89,8 +89,8 @@ record MariaInventory(Database database) {
     announce(connection, "");
   }
 
-  void addLogin(Connection connection, String kind, String host) throws SQLException {
-    add(connection, new Item(kind, host), "");
+  void addLogin(Connection connection, String host) throws SQLException {
+    add(connection, new Item(UNLOGGED_LOGIN, host), "");
   }
 
   /** The row stays, as rows are numbered by their count. */

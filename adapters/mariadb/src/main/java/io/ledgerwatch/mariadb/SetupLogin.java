@@ -5,26 +5,26 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.mariadb.server.ReplicationMode;
+import io.ledgerwatch.sql.Script;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
 /**
  * The login that runs a setup in place of one that may change more than the run's database. It may
- * change nothing else, so the server itself confines the setup. It is also the definer of the
- * setup's triggers, routines, views and events, which therefore have only its privileges, whoever
- * calls them. It stays as long as they do, and is locked from before the setup's first statement.
+ * change nothing else, so the server itself confines the setup. It is locked from before the
+ * setup's first statement, and is dropped after the last.
  *
- * <p>A setup of plain tables needs it only while it runs, and only on the source. It is then kept
- * out of the binlog, so that no replica has to apply a statement on logins.
+ * <p>It is made only on the source, and outside the binlog. A replica stops for good at a statement
+ * on logins that it may not apply, and no server knows all of its replicas.
  *
- * @param unloggedOn the members on which it is made or dropped outside the binlog; none if
- *     replication brings it to them
+ * @param unloggedOn the members on which it is made or dropped; none to drop one that release 0.5.0
+ *     made through the binlog
  */
 record SetupLogin(Database database, List<MariaServer> unloggedOn) {
   /** With no privilege to make what would have it as a definer, which no replica would know. */
@@ -38,39 +38,44 @@ record SetupLogin(Database database, List<MariaServer> unloggedOn) {
   private static final String TAKES_NO_CHANGE =
       "SHOW VARIABLES WHERE variable_name = 'super_read_only' AND value = 'ON'";
 
-  /** Refuses unless the session's login can make one. {@code beyond} is why one is needed. */
-  void requireMaker(Connection connection, String beyond) throws SQLException {
-    if (!new Grants(database).mayMakeALogin(connection)) {
-      throw new IllegalArgumentException(
-          ("store.options.setup: the login has %s, so a setup could change more than the run's"
-                  + " database; use a login without that, or let this one make such a login, with"
-                  + " GRANT CREATE USER ON *.* and GRANT ALL ON %s.* WITH GRANT OPTION")
-              .formatted(beyond, database.quoted()));
-    }
-  }
-
-  static String serverId(Connection connection) throws SQLException {
-    return Sql.text(connection, "SELECT @@server_id").orElseThrow();
-  }
-
   /**
-   * The server ids of a MySQL server's replicas. It does not know their rights, and each stops for
-   * good at a {@code GRANT} that it may not apply.
+   * Refuses unless the session's login can make one that no replica has to know. {@code beyond} is
+   * the privilege because of which one is needed.
    */
-  static List<String> replicaIds(Connection connection) throws SQLException {
-    return Sql.list(connection, row -> row.getString(1), "SHOW REPLICAS");
+  void requirePossible(Connection source, MariaSetup setup, String beyond) throws SQLException {
+    Optional<Script.Command> withDefiner = setup.firstWithDefiner();
+    Grants grants = new Grants(database);
+    String obstacle;
+    if (withDefiner.isPresent()) {
+      obstacle = "every replica would need it as the definer of a view, routine, trigger or event";
+    } else if (unloggedOn.get(0).options().replication() == ReplicationMode.GALERA) {
+      obstacle = "Galera would send it to every node";
+    } else if (!grants.mayMakeALogin(source) || !grants.maySkipTheBinlog(source)) {
+      obstacle =
+          "that takes GRANT CREATE USER ON *.*, GRANT OPTION on the run's database, and the right"
+              + " to set sql_log_bin";
+    } else {
+      return;
+    }
+    String refusal =
+        ("the login has %s, so a setup could change more than the run's database. The run makes no"
+                + " other login for it, as %s. Make one yourself, and run with that: %s")
+            .formatted(beyond, obstacle, statementsForAConfinedLogin());
+    throw withDefiner
+        .map(command -> setup.script().refusal(command.offset(), refusal))
+        .orElseGet(() -> setup.script().refusal(refusal));
   }
 
-  /** Refuses if this member would not get it from the binlog. */
-  void requireReplicated(Connection connection, MariaServer member) throws SQLException {
-    Optional<String> setting = Filters.excludingLogins(connection, database.product());
-    if (setting.isPresent()) {
-      throw new IllegalArgumentException(
-          ("store.options.setup: the run would make a login for the setup, which %s may not"
-                  + " replicate, by its %s; use a login that every member has, and whose only right"
-                  + " to change anything is GRANT ALL ON %s.*")
-              .formatted(member.endpoint(), setting.get(), database.quoted()));
-    }
+  private String statementsForAConfinedLogin() {
+    return ("CREATE USER ledgerwatch IDENTIFIED BY '...'; GRANT ALL ON %s.* TO ledgerwatch;"
+            + " GRANT REPLICATION SLAVE, REPLICATION CLIENT%s TO ledgerwatch")
+        .formatted(
+            database.quoted(),
+            database
+                .product()
+                .either(
+                    ", SLAVE MONITOR ON *.*",
+                    " ON *.* TO ledgerwatch; GRANT SELECT ON performance_schema.*"));
   }
 
   /** Makes it for this session's host. It is listed first, so that a killed run's is found. */
@@ -79,17 +84,12 @@ record SetupLogin(Database database, List<MariaServer> unloggedOn) {
     String account = account(host);
     // Its start satisfies the servers' rules for passwords.
     String password = "AAAaaa111---" + UUID.randomUUID();
-    new MariaInventory(database)
-        .addLogin(
-            connection,
-            unloggedOn.isEmpty() ? MariaInventory.LOGIN : MariaInventory.UNLOGGED_LOGIN,
-            host);
+    new MariaInventory(database).addLogin(connection, host);
     drop(connection, host);
     change(connection, "CREATE USER " + account + " IDENTIFIED BY '" + password + "'");
     change(
         connection,
-        "GRANT %s ON %s.* TO %s"
-            .formatted(unloggedOn.isEmpty() ? "ALL" : ON_TABLES, onlyTheRuns(connection), account));
+        "GRANT %s ON %s.* TO %s".formatted(ON_TABLES, onlyTheRuns(connection), account));
     if (new Grants(database).mayShareReading(connection)) {
       change(connection, "GRANT SELECT ON *.* TO " + account);
     }
@@ -111,53 +111,14 @@ record SetupLogin(Database database, List<MariaServer> unloggedOn) {
     }
   }
 
-  /**
-   * A routine with {@code SQL SECURITY INVOKER} would have the privileges of the run's login. It is
-   * made again without that, since Galera does not replicate {@code ALTER FUNCTION}.
-   */
-  void confineRoutines(Connection itsOwn) throws SQLException {
-    String usualMode = Sql.text(itsOwn, "SELECT @@sql_mode").orElseThrow();
-    Sql.execute(itsOwn, "USE " + database.quoted());
-    for (String routine : invokers(itsOwn)) {
-      Map.Entry<String, String> modeAndText =
-          Sql.list(
-                  itsOwn,
-                  row -> Map.entry(row.getString(2), row.getString(3)),
-                  "SHOW CREATE " + routine)
-              .get(0);
-      Sql.execute(itsOwn, "DROP " + routine);
-      Sql.update(itsOwn, "SET SESSION sql_mode = ?", modeAndText.getKey());
-      Sql.execute(
-          itsOwn, modeAndText.getValue().replaceFirst("\n {4}SQL SECURITY INVOKER\n", "\n"));
-    }
-    Sql.update(itsOwn, "SET SESSION sql_mode = ?", usualMode);
-    new MariaInventory(database).take(itsOwn);
-    List<String> left = invokers(itsOwn);
-    if (!left.isEmpty()) {
-      throw new IllegalArgumentException(
-          "store.options.setup: " + left.get(0) + " needs SQL SECURITY DEFINER");
-    }
-  }
-
-  private List<String> invokers(Connection connection) throws SQLException {
-    return Sql.list(
-        connection,
-        row -> row.getString(1) + " " + database.identifier(row.getString(2)),
-        "SELECT routine_type, routine_name FROM information_schema.routines"
-            + " WHERE routine_schema = ? AND security_type = 'INVOKER'",
-        database.name());
-  }
-
   void drop(Connection connection, String host) throws SQLException {
     change(connection, "DROP USER IF EXISTS " + account(host));
   }
 
-  /** Once the setup has run, drops one that is no object's definer. */
+  /** Drops it once the setup has run. */
   void dismiss(Connection connection) throws SQLException {
-    if (!unloggedOn.isEmpty()) {
-      dropUnlisted(connection);
-      new MariaInventory(database).forgetUnloggedLogin(connection);
-    }
+    dropUnlisted(connection);
+    new MariaInventory(database).forgetUnloggedLogin(connection);
   }
 
   /** Drops the one that was made for this session's host, whether or not its database is there. */

@@ -25,7 +25,6 @@ import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
-import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
@@ -94,8 +94,7 @@ abstract class LedgersOnServers extends ReplicatedServers {
             "USE shop",
             "SET GLOBAL max_error_count = 7",
             "CREATE USER app",
-            "CREATE TABLE note (id bigint PRIMARY KEY, FOREIGN KEY (id) REFERENCES shop.outbox (id))",
-            "CREATE TRIGGER t AFTER UPDATE ON account FOR EACH ROW DELETE FROM shop.outbox")) {
+            "CREATE TABLE note (id bigint PRIMARY KEY, FOREIGN KEY (id) REFERENCES shop.outbox (id))")) {
       StoreSettings plan = withSetup("admin", ACCOUNTS + careless);
 
       assertThatThrownBy(() -> adapter.claim(plan, NEEDS), careless)
@@ -107,7 +106,8 @@ abstract class LedgersOnServers extends ReplicatedServers {
 
   @ParameterizedTest
   @ValueSource(strings = {"SQL SECURITY INVOKER", "SQL SECURITY DEFINER"})
-  void aSuperusersLedgerReadsOutsideTheRunAndCannotWriteThere(String security) throws IOException {
+  void aLedgerReadsOutsideTheRunAndCannotWriteThere(String security) throws IOException {
+    change("GRANT SELECT ON shop.* TO " + TESTER);
     String transfer =
         """
         /*!50003 CREATE*/ /*!50020 DEFINER=`admin`@`127.0.0.1`*/
@@ -116,7 +116,7 @@ abstract class LedgersOnServers extends ReplicatedServers {
           IF amount > 5 THEN INSERT INTO shop.outbox VALUES (amount); END IF;
           RETURN EXISTS (SELECT 1 FROM shop.outbox);
         END""";
-    StoreSettings plan = withSetup("admin", ACCOUNTS + transfer.formatted(security));
+    StoreSettings plan = withConfinedSetup(ACCOUNTS + transfer.formatted(security));
     adapter.claim(plan, NEEDS);
     try (Store ledger = adapter.open(plan)) {
       assertThat(pay(ledger, 5)).isEqualTo(Commits.Status.COMMITTED);
@@ -152,10 +152,8 @@ abstract class LedgersOnServers extends ReplicatedServers {
   }
 
   @Test
-  void aReplicaThatKeepsItsOwnLoginsNeedsALoginThatIsConfinedAlready() throws IOException {
-    change("GRANT ALL ON our_run.* TO " + TESTER);
-    StoreSettings plan = withSetup("admin", ACCOUNTS + "CREATE VIEW report AS SELECT 1");
-    long before = newest(0);
+  void aReplicaThatKeepsItsOwnLoginsTakesEverySetup() throws IOException {
+    StoreSettings plan = withConfinedSetup(ACCOUNTS + "CREATE VIEW report AS SELECT 1");
     String applier = product.either(" REPLICA", " REPLICA SQL_THREAD");
     String filter =
         product.either("SET GLOBAL", "CHANGE REPLICATION FILTER")
@@ -167,10 +165,7 @@ abstract class LedgersOnServers extends ReplicatedServers {
         "START" + applier);
     try {
       cluster.awaitWell();
-      assertThatThrownBy(() -> adapter.claim(plan, NEEDS))
-          .hasMessageContainingAll("by its replicate_wild_ignore_table", "GRANT ALL ON `our_run`");
-      assertThat(newest(0)).isEqualTo(before);
-      adapter.remove(finished(withSetup("tester", ACCOUNTS)));
+      adapter.remove(finished(plan));
       adapter.remove(finished(withSetup("admin", ACCOUNTS)));
     } finally {
       sql(2, "STOP" + applier, filter + product.either("''", "()"), "START" + applier);
@@ -182,14 +177,33 @@ abstract class LedgersOnServers extends ReplicatedServers {
     assertThat(loginsInTheBinlogOf(ACCOUNTS)).isEmpty();
   }
 
-  @Test
-  @KnownIssue(
-      value = "a replica that is away may lack the right to apply a definer's login",
-      failsWith = "(?s)Expecting empty.*CREATE USER")
-  void norThatOfOneWithATrigger() throws IOException {
-    String trigger = "CREATE TRIGGER t AFTER UPDATE ON account FOR EACH ROW DO 0";
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TRIGGER t AFTER UPDATE ON account FOR EACH ROW DO 0",
+        "CREATE VIEW report AS SELECT 1"
+      })
+  void aSetupWhoseLoginWouldReplicateIsRefusedWithTheGrantsOfOneThatWorks(String withDefiner)
+      throws IOException {
+    StoreSettings plan = withSetup("admin", ACCOUNTS + withDefiner);
+    long before = newest(0);
 
-    assertThat(loginsInTheBinlogOf(ACCOUNTS + trigger)).isEmpty();
+    Throwable refusal = catchThrowable(() -> adapter.claim(plan, NEEDS));
+
+    assertThat(newest(0)).as("the source's last commit").isEqualTo(before);
+    assertThat(refusal).hasMessageContainingAll("line 3", "GRANT ALL ON `our_run`.*");
+    change(
+        String.valueOf(refusal.getMessage())
+            .replaceFirst(".*run with that: ", "")
+            .replace("...", cluster.admin(0).login().password())
+            .replace("ledgerwatch", "made_by_hand")
+            .split(";", -1));
+    try {
+      adapter.remove(finished(withSetup("made_by_hand", ACCOUNTS + withDefiner)));
+    } finally {
+      change("DROP USER made_by_hand");
+    }
+    assertNothingIsLeft();
   }
 
   /** The statements on logins that an administrator's run and clean send to the replicas. */
@@ -267,8 +281,13 @@ abstract class LedgersOnServers extends ReplicatedServers {
 
   @Test
   void aLoginThatNoListNamesAnyMoreIsReportedAndRemoved() throws IOException {
-    StoreSettings plan = finished(withSetup("admin", ACCOUNTS + "CREATE VIEW report AS SELECT 1"));
-    change("DROP DATABASE our_run");
+    StoreSettings plan = as("admin");
+    // Release 0.5.0 made this login through the binlog, as the definer of a setup's routines.
+    long hash = UUID.nameUUIDFromBytes("our_run".getBytes(UTF_8)).getMostSignificantBits();
+    String login = "ledgerwatch_%016x@'127.0.0.1'".formatted(hash);
+    change("CREATE USER " + login + " ACCOUNT LOCK", "GRANT ALL ON our_run.* TO " + login);
+    newest(1);
+    newest(2);
 
     assertThat(adapter.remains(plan)).anyMatch(line -> line.contains("login 'ledgerwatch_"));
     adapter.remove(plan);
@@ -399,7 +418,7 @@ abstract class LedgersOnServers extends ReplicatedServers {
           OPEN ids;
           LOOP FETCH ids INTO seen; END LOOP;
         END""";
-    StoreSettings plan = finished(withSetup("admin", ACCOUNTS + lastId));
+    StoreSettings plan = finished(withConfinedSetup(ACCOUNTS + lastId));
     String mode = ask("SELECT @@global.sql_mode").get(0);
     change("SET GLOBAL sql_mode = 'ANSI_QUOTES,PIPES_AS_CONCAT'");
     try (Store ledger = adapter.open(plan)) {
@@ -429,7 +448,7 @@ abstract class LedgersOnServers extends ReplicatedServers {
           SIGNAL SQLSTATE 'HY000' SET MYSQL_ERRNO = 1712, MESSAGE_TEXT = 'Index by_id is corrupted';
           RETURN 1;
         END""";
-    StoreSettings plan = finished(withSetup("admin", ACCOUNTS + fails));
+    StoreSettings plan = finished(withConfinedSetup(ACCOUNTS + fails));
     try (Store ledger = adapter.open(plan)) {
       assertThat(check(plan, ledger, "SELECT fails()").rows().get(0))
           .singleElement()
@@ -539,7 +558,8 @@ abstract class LedgersOnServers extends ReplicatedServers {
         """
         CREATE FUNCTION transfer(k text, payer bigint, payee bigint, amount bigint) RETURNS boolean
           RETURN get_lock('turn', 50) AND release_lock('turn')""";
-    StoreSettings plan = finished(withSetup("admin", ACCOUNTS + transfer));
+    finished(withConfinedSetup(ACCOUNTS + transfer));
+    StoreSettings plan = withSetup("admin", ACCOUNTS + transfer);
     String waiting = "SELECT 1 FROM information_schema.processlist WHERE state RLIKE '%s'";
     try (Store ledger = adapter.open(plan);
         Connections sessions = cluster.admin(0).connections(LIMIT);
@@ -730,6 +750,12 @@ abstract class LedgersOnServers extends ReplicatedServers {
     }
   }
 
+  /** As a login that may change only the run's database. */
+  private StoreSettings withConfinedSetup(String setup) throws IOException {
+    change("GRANT ALL ON our_run.* TO " + TESTER);
+    return withSetup("tester", setup);
+  }
+
   private StoreSettings withSetup(String user, String setup) throws IOException {
     Path file = Files.writeString(dir.resolve("bank.sql"), setup);
     return as(user).withOptions(Map.of("setup", file.toString()));
@@ -746,7 +772,8 @@ abstract class LedgersOnServers extends ReplicatedServers {
 
   private static void assertNothingIsLeft() {
     assertThat(ask("SHOW DATABASES")).doesNotContain("our_run");
-    assertThat(ask("SELECT user FROM mysql.db WHERE db LIKE 'our%'")).isEmpty();
+    assertThat(ask("SELECT user FROM mysql.db WHERE db LIKE 'our%' AND user <> 'tester'"))
+        .isEmpty();
   }
 
   private static List<String> ask(String query) {

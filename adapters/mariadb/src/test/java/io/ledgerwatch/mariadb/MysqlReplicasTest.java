@@ -2,7 +2,6 @@ package io.ledgerwatch.mariadb;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.mariadb.cluster.TendedCluster;
@@ -16,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -180,31 +178,6 @@ class MysqlReplicasTest extends LedgersOnServers {
   }
 
   @Test
-  void noLoginIsSentToAReplicaThatAppliesWithLimitedRights(@TempDir Path dir) throws IOException {
-    Path setup =
-        Files.writeString(
-            dir.resolve("bank.sql"),
-            "CREATE TABLE account (id bigint PRIMARY KEY, balance bigint); CREATE VIEW report AS SELECT 1");
-    StoreSettings admin = asAdmin("limited", dir).withOptions(Map.of("setup", setup.toString()));
-    sql(0, "CREATE USER applier", "GRANT ALL ON *.* TO applier");
-    newest(2);
-    long before = newest(0);
-    // The cluster would reset its usual channel, if that were stopped for the change.
-    sql(
-        2,
-        "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %d, PRIVILEGE_CHECKS_USER = applier FOR CHANNEL 'idle'"
-            .formatted(cluster.admin(0).endpoint().port()));
-    try {
-      assertThatThrownBy(() -> adapter.claim(admin, NEEDS))
-          .hasMessageContaining("by its PRIVILEGE_CHECKS_USER");
-      assertThat(newest(0)).isEqualTo(before);
-    } finally {
-      sql(2, "RESET REPLICA ALL FOR CHANNEL 'idle'");
-      sql(0, "DROP USER applier");
-    }
-  }
-
-  @Test
   void noLoginIsSentToAReplicaThatThePlanDoesNotList(@TempDir Path dir) throws IOException {
     Path setup =
         Files.writeString(
@@ -223,65 +196,6 @@ class MysqlReplicasTest extends LedgersOnServers {
       assertThat(cluster.admin(member).once(LIMIT, hasLogin)).isFalse();
     }
     adapter.remove(two);
-  }
-
-  @Test
-  void anUnlistedReplicaGetsNoViewWhoseDefinerItLacks(@TempDir Path dir) throws IOException {
-    StoreSettings alone = viewOnTheSourceAlone(dir);
-    long before = newest(0);
-
-    assertThatThrownBy(() -> adapter.claim(alone, NEEDS))
-        .hasMessageContaining("List every replica");
-    assertThat(newest(0)).isEqualTo(before);
-  }
-
-  @Test
-  @KnownIssue(
-      value = "nothing shows the rights of a replica that the plan does not list",
-      failsWith = "List every replica")
-  void anUnlistedReplicaThatMayApplyAnythingRefusesNoSetup(@TempDir Path dir) throws IOException {
-    StoreSettings alone = viewOnTheSourceAlone(dir);
-
-    assertThat(catchThrowable(() -> adapter.claim(alone, NEEDS))).isNull();
-    adapter.remove(alone);
-  }
-
-  @Test
-  void aFollowerIsAskedWhetherItAppliesLogins(@TempDir Path dir) throws IOException {
-    StoreSettings alone = viewOnTheSourceAlone(dir);
-    List<StoreSettings> followers =
-        settings.endpoints().stream()
-            .skip(1)
-            .map(each -> new StoreSettings(List.of(each), "viewed", false, alone.options()))
-            .toList();
-    String filter =
-        "STOP REPLICA SQL_THREAD; CHANGE REPLICATION FILTER replicate_wild_ignore_table = (%s); START REPLICA SQL_THREAD";
-    sql(2, filter.formatted("'mysql.%'").split(";", -1));
-    try {
-      assertThatThrownBy(() -> adapter.claim(alone, NEEDS.withFollowers(followers)))
-          .hasMessageContaining("List every replica");
-    } finally {
-      sql(2, filter.formatted("").split(";", -1));
-    }
-
-    adapter.claim(alone, NEEDS.withFollowers(followers));
-    newest(2);
-
-    assertThat(
-            cluster
-                .admin(2)
-                .<Optional<String>>once(LIMIT, on -> Sql.text(on, "TABLE viewed.report")))
-        .contains("1");
-    adapter.remove(alone);
-  }
-
-  private StoreSettings viewOnTheSourceAlone(Path dir) throws IOException {
-    Path setup =
-        Files.writeString(
-            dir.resolve("bank.sql"),
-            "CREATE TABLE account (id bigint PRIMARY KEY, balance bigint); CREATE VIEW report AS SELECT 1");
-    StoreSettings all = asAdmin("viewed", dir).withOptions(Map.of("setup", setup.toString()));
-    return new StoreSettings(all.endpoints().subList(0, 1), "viewed", false, all.options());
   }
 
   @Test

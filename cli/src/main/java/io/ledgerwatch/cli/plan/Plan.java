@@ -78,18 +78,13 @@ public record Plan(
   /** What the run asks of its store. */
   public StoreAdapter.Needs needs() {
     return new StoreAdapter.Needs(
-            bank.accounts(),
-            load.rate(),
-            duration,
-            harness.auditDelay().plus(pass.maxPause()),
-            harness.workerNodes(),
-            harness.auditors(),
-            bank.terms().fee() > 0)
-        .withFollowers(
-            followers.stream()
-                .filter(follower -> follower.kind().equals(store.kind()))
-                .map(Follower::settings)
-                .toList());
+        bank.accounts(),
+        load.rate(),
+        duration,
+        harness.auditDelay().plus(pass.maxPause()),
+        harness.workerNodes(),
+        harness.auditors(),
+        bank.terms().fee() > 0);
   }
 
   public HostedAdapter.Size size() {

@@ -139,28 +139,22 @@ class GaleraNeighboursIT {
   }
 
   @Test
-  void aSuperusersLedgerIsConfinedOnEveryNodeAndLeavesNothing() throws Exception {
+  void aSuperusersSetupIsRefusedSinceALoginForItWouldReachEveryNode() throws Exception {
     sql(
         "GRANT ALL ON *.* TO boss@'127.0.0.1' IDENTIFIED BY '%s' WITH GRANT OPTION"
             .formatted(cluster.password));
-    String setup =
-        """
-        CREATE TABLE account (id bigint PRIMARY KEY, balance bigint);
-        CREATE FUNCTION who() RETURNS text SQL SECURITY INVOKER RETURN current_user();""";
+    String setup = "CREATE TABLE account (id bigint PRIMARY KEY, balance bigint);";
     StoreSettings plan =
         settings.withOptions(
             Map.of(
                 "user_file", Files.writeString(dir.resolve("boss"), "boss").toString(),
                 "setup", Files.writeString(dir.resolve("bank.sql"), setup).toString()));
     adapter.release(settings);
-    adapter.claim(plan, NEEDS);
-    assertThat(cluster.sql(1, "SELECT ledgerwatch.who()")).startsWith("ledgerwatch_");
 
-    adapter.remove(plan);
-
-    String left =
-        "SELECT name FROM mysql.proc WHERE db = 'ledgerwatch'; SELECT user FROM mysql.user WHERE user LIKE 'ledgerwatch%'";
-    assertThat(cluster.sql(1, left)).isEmpty();
+    assertThatThrownBy(() -> adapter.claim(plan, NEEDS))
+        .hasMessageContainingAll("Galera would send it", "GRANT ALL ON `ledgerwatch`.*");
+    assertThat(cluster.sql(1, "SELECT user FROM mysql.user WHERE user LIKE 'ledgerwatch%'"))
+        .isEmpty();
   }
 
   @Test

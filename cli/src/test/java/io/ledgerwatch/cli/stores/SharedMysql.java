@@ -38,6 +38,9 @@ final class SharedMysql implements AutoCloseable {
       """
       CREATE USER %1$s IDENTIFIED BY '%2$s';
       GRANT ALL ON *.* TO %1$s WITH GRANT OPTION;
+      CREATE USER confined IDENTIFIED BY '%2$s';
+      GRANT ALL ON ledgerwatch.* TO confined;
+      GRANT REPLICATION SLAVE, REPLICATION CLIENT /*M! , SLAVE MONITOR */ ON *.* TO confined;
       CREATE DATABASE shop;
       USE shop;
       CREATE TABLE outbox (id serial PRIMARY KEY, amount bigint);

@@ -54,6 +54,10 @@ class SharedMysqlIT {
       assertThat(cluster.dump()).isEqualTo(before);
 
       Files.writeString(setup, LEAKY);
+      assertThat(visitor.doctor(2, plan)).contains("GRANT ALL ON `ledgerwatch`.*");
+      assertThat(cluster.dump()).isEqualTo(before);
+
+      Files.writeString(dir.resolve("user"), "confined");
       visitor.run(plan).expect(0);
       assertThat(others(cluster.dump())).isEqualTo(before);
       try (Program killed = visitor.loadedRun(plan)) {
@@ -65,10 +69,8 @@ class SharedMysqlIT {
     }
   }
 
-  /** Less the run's database, and its setup's login. */
+  /** Less the run's database. */
   private static List<String> others(List<String> dump) {
-    return dump.stream()
-        .filter(line -> !line.matches("(?s)\\d: (ledgerwatch|.*\tledgerwatch_\\p{XDigit}{16}\t.*)"))
-        .toList();
+    return dump.stream().filter(line -> !line.matches("\\d: ledgerwatch")).toList();
   }
 }
