@@ -20,3 +20,16 @@ was an election in between, and a retry was written for it and taken back.
 
 A partition between two members, a slow disk and a user's own action show nothing to the launcher, and the report says that the command ran.
 The price is that a `pause` on a user's cluster lasts at least 2 s.
+
+## A failover behind one address
+
+A failover counted once another endpoint led. A managed service keeps its writer endpoint, so a model tester's one `failover` was ordered six times, and the run was inconclusive. The launcher now also asks which server is behind the leader's address.
+
+| sign of another server | why not, or why |
+|---|---|
+| a member's identity | It is the default. But on PostgreSQL it holds the time of the server's start, so a leader that restarted would count as a failover. |
+| PostgreSQL's timeline | It is used there: it changes with every promotion, and with no restart. |
+| a restart | It counts only if the plan has one endpoint. A service that starts another server on a mirror of the disk shows nothing else. This was weighed by reading, and not tried on such a service. |
+
+Such a service also answers an order at once and acts later, so an order that it took is not repeated. Patroni behind a lone endpoint therefore gets no second order after [a refusal that exits 0](bugs/switchover-too-soon.md); an inconclusive run is better than a second failover.
+The wait was 30 s, which is less than such services take. It is now longer by the pause that the plan allows.

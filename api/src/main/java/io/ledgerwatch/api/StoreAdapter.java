@@ -46,6 +46,15 @@ public interface StoreAdapter {
   }
 
   /**
+   * Names the server that takes the writes, given settings with only the leader's endpoint. A
+   * failover is seen by this name if the endpoint stays and moves to another server. So the name
+   * must not change when a server merely restarts; override this if a member's identity does.
+   */
+  default Optional<String> leadingServer(StoreSettings settings) {
+    return members(settings).stream().findFirst().map(MemberInfo::identity);
+  }
+
+  /**
    * Whether the cluster elects its leaders, or nothing if the adapter cannot tell. A campaign asks
    * before its first run, so a throwaway cluster has no endpoints yet, and its options must tell.
    */

@@ -17,6 +17,7 @@ import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.postgresql.client.Lsn;
 import io.ledgerwatch.postgresql.client.Members;
+import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.PostgresSetup;
@@ -93,6 +94,16 @@ public final class PostgresAdapter implements StoreAdapter {
   public OptionalInt leader(StoreSettings settings) {
     try (Members members = new Members(settings)) {
       return members.findPrimary();
+    }
+  }
+
+  /** A server has no lasting name of its own, but each promotion begins a new timeline. */
+  @Override
+  public Optional<String> leadingServer(StoreSettings settings) {
+    try (PostgresServer server = PostgresServer.all(settings).get(0)) {
+      return Optional.of(Position.of(server))
+          .filter(Position::writable)
+          .map(at -> "timeline " + at.timeline());
     }
   }
 

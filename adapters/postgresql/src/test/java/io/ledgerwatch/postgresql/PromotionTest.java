@@ -16,6 +16,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** A standby that has no copy of the run's slot is promoted. */
@@ -98,6 +99,24 @@ class PromotionTest extends OnASharedServer {
 
       assertThat(after(bank, "primary", start)).containsExactly("1", "2", "3", "4", "5");
     }
+  }
+
+  @Test
+  void theLeadingServerIsAnotherAfterAPromotionAndTheSameAfterARestart() throws Exception {
+    StoreSettings alone = server.settings("led").at(server.cluster.follower().endpoints());
+    Supplier<String> leading =
+        () ->
+            soon()
+                .ignoreExceptions()
+                .until(() -> ADAPTER.leadingServer(alone).orElseThrow(), Objects::nonNull);
+    String first = leading.get();
+
+    server.cluster.kill(TestCluster.SUBSCRIBER);
+    server.cluster.start(TestCluster.SUBSCRIBER);
+    assertThat(leading.get()).isEqualTo(first);
+
+    crashAndPromote();
+    assertThat(leading.get()).isNotEqualTo(first);
   }
 
   private static void awaitSlot(Bank bank, StoreSettings settings, int member) throws Exception {

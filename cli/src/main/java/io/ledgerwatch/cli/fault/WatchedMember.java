@@ -66,6 +66,7 @@ final class WatchedMember implements Victim {
     }
     if (showsAsSilence(episode)) {
       within(
+          store.patience(),
           () -> {
             lifeBefore = store.life(name);
             return lifeBefore.isPresent();
@@ -110,25 +111,30 @@ final class WatchedMember implements Victim {
   }
 
   /**
-   * A cluster's manager refuses while it is still mending the last fault, with any exit status. So
-   * the order is given again, but only while this member still takes the writes.
+   * Another server leads once another member does, or once this member's address leads to another
+   * server. A cluster's manager refuses while it is still mending the last fault, so the order is
+   * given again, but only while the same server still takes the writes.
    */
   private void applyUntilAnotherLeads(Episode episode) throws IOException {
+    Optional<String> before = store.serverBehind(name);
     Order order = new Order(episode);
     order.give();
     BooleanSupplier moved =
         () -> {
-          if (order.isDueAgain() && store.leader(Servers.setOf(name)).equals(Optional.of(name))) {
+          Optional<String> leader = store.leader(Servers.setOf(name));
+          if (!leader.equals(Optional.of(name))) {
+            return leader.isPresent();
+          }
+          Optional<String> now = store.serverBehind(name);
+          if (now.equals(before) && order.isDueAgain()) {
             order.give();
           }
-          return store
-              .leader(Servers.setOf(name))
-              .filter(leader -> !leader.equals(name))
-              .isPresent();
+          return before.isPresent() && now.isPresent() && !now.equals(before);
         };
     // With no order taken, a change of leader has another cause.
-    if (!within(moved) || !order.taken) {
-      throw order.refusal.orElseGet(() -> unseen(episode, "no other member took the writes"));
+    if (!within(store.failoverPatience(), moved) || !order.taken) {
+      throw order.refusal.orElseGet(
+          () -> unseen(episode, store.failoverPatience(), "no other server took the writes"));
     }
   }
 
@@ -155,8 +161,14 @@ final class WatchedMember implements Victim {
       endedAt = System.nanoTime();
     }
 
+    /**
+     * Some managers exit with 0 as they refuse. But a service behind one endpoint answers first and
+     * acts later, and a second order would fail it over again.
+     */
     boolean isDueAgain() {
-      return given < ORDERS && System.nanoTime() - endedAt > store.patience().toNanos() / ORDERS;
+      return given < ORDERS
+          && !(taken && store.hasOneEndpoint())
+          && System.nanoTime() - endedAt > store.patience().toNanos() / ORDERS;
     }
   }
 
@@ -178,15 +190,15 @@ final class WatchedMember implements Victim {
     Threads.daemons("watch-" + name).newThread(watch).start();
     try {
       commands.apply(episode);
-      if (!within(seen::isDone)) {
-        throw unseen(episode, "the member went on answering");
+      if (!within(store.patience(), seen::isDone)) {
+        throw unseen(episode, store.patience(), "the member went on answering");
       }
     } finally {
       seen.cancel(false);
     }
   }
 
-  private boolean within(BooleanSupplier condition) {
+  private boolean within(Duration limit, BooleanSupplier condition) {
     long start = System.nanoTime();
     BooleanSupplier paced =
         () -> {
@@ -197,12 +209,12 @@ final class WatchedMember implements Victim {
           LockSupport.parkNanos(holds ? 0 : BETWEEN_LOOKS.toNanos());
           return holds;
         };
-    return Shell.await(paced, start + store.patience().toNanos());
+    return Shell.await(paced, start + limit.toNanos());
   }
 
-  private IOException unseen(Episode episode, String what) {
+  private static IOException unseen(Episode episode, Duration waited, String what) {
     return new IOException(
         "store.commands.%s ended with status 0, but for %d s %s"
-            .formatted(episode.effect().command(), store.patience().toSeconds(), what));
+            .formatted(episode.effect().command(), waited.toSeconds(), what));
   }
 }

@@ -348,6 +348,39 @@ public final class ExternalStore implements RunStore, MemberProbe {
         .join();
   }
 
+  /**
+   * A service that fails over by starting another server on a copy of the disk shows nothing but a
+   * restart. That counts only behind a lone endpoint, where no other member could show a failover.
+   */
+  @Override
+  public Optional<String> serverBehind(String leader) {
+    if (settings.layout().sharded()) {
+      return Optional.empty();
+    }
+    try {
+      Optional<String> server =
+          adapter.leadingServer(
+              settings.at(List.of(Servers.of(settings).named(leader).endpoint())));
+      return hasOneEndpoint()
+          ? server.flatMap(name -> life(leader).map(life -> name + " " + life))
+          : server;
+    } catch (IllegalArgumentException | StoreException e) {
+      LOG.debug("The leader does not say who it is", e);
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public boolean hasOneEndpoint() {
+    return settings.endpoints().size() == 1 && !settings.layout().sharded();
+  }
+
+  /** The store may take no writes for as long as the plan allows a pause. */
+  @Override
+  public Duration failoverPatience() {
+    return patience().plus(plan.pass().maxPause());
+  }
+
   private synchronized Store watched() {
     watched = watched == null ? adapter.open(settings) : watched;
     return watched;

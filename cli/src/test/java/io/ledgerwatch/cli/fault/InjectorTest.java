@@ -42,6 +42,7 @@ class InjectorTest {
   private NodeProcess node;
   private DeedBook book;
   private Plan plan;
+  private boolean oneEndpoint;
 
   private Injector start(String toml) throws IOException {
     plan =
@@ -107,6 +108,16 @@ class InjectorTest {
     public Optional<String> life(String member) {
       return Optional.of(Files.exists(dir.resolve(member + ".restarted")) ? "second" : "first")
           .filter(life -> !Files.exists(dir.resolve(member + ".silent")));
+    }
+
+    @Override
+    public Optional<String> serverBehind(String member) {
+      return Optional.of(Files.exists(dir.resolve("moved")) ? "the standby" : "the primary");
+    }
+
+    @Override
+    public boolean hasOneEndpoint() {
+      return oneEndpoint;
     }
 
     @Override
@@ -494,6 +505,22 @@ class InjectorTest {
     strike("failover", "failover = '" + script.formatted(dir, refusal) + "'");
     assertThat(failed).isEmpty();
     assertThat(reported).extracting(AppliedFault::number).containsOnly(1);
+  }
+
+  @Test
+  void aFailoverThatMovesTheLeadersAddressToAnotherServerIsOrderedOnce() throws IOException {
+    strike("failover", "failover = 'cd \"%s\"; echo order >>orders; touch moved'".formatted(dir));
+    assertThat(failed).isEmpty();
+    assertThat(reported).extracting(AppliedFault::number).containsOnly(1);
+    assertThat(dir.resolve("orders")).hasContent("order");
+  }
+
+  @Test
+  void aFailoverThatALoneEndpointsServiceHasAcceptedIsNotOrderedAgain() throws IOException {
+    oneEndpoint = true;
+    strike("failover", "failover = 'cd \"%s\"; echo order >>orders'".formatted(dir));
+    assertThat(failed).singleElement().asString().contains("no other server took the writes");
+    assertThat(dir.resolve("orders")).hasContent("order");
   }
 
   @Test
