@@ -28,6 +28,7 @@
     <module>adapters/remote</module>
     <module>adapters/mongodb</module>
     <module>adapters/sql</module>
+    <module>adapters/jdbc</module>
     <module>adapters/postgresql</module>
     <module>adapters/kafka</module>
     <module>cli</module>
@@ -41,6 +42,8 @@
     <junit.version>6.1.3</junit.version>
     <netty.version>4.2.21.Final</netty.version>
     <jackson.version>3.3.0</jackson.version>
+    <mariadb-driver.version>3.5.11</mariadb-driver.version>
+    <postgresql-driver.version>42.7.15</postgresql-driver.version>
     <slf4j.version>2.0.20</slf4j.version>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/.* -Xep:FutureReturnValueIgnored:OFF</errorprone>
     <hdrhistogram.version>2.2.2</hdrhistogram.version>

@@ -114,6 +114,19 @@
     </dependency>
     <dependency>
       <groupId>io.ledgerwatch</groupId>
+      <artifactId>ledgerwatch-jdbc</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.ledgerwatch</groupId>
       <artifactId>ledgerwatch-postgresql</artifactId>
       <version>${project.version}</version>
       <type>pom</type>
@@ -207,6 +220,13 @@
                   <version>${project.version}</version>
                   <classifier>adapter</classifier>
                   <destFileName>kafka.jar</destFileName>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>io.ledgerwatch</groupId>
+                  <artifactId>ledgerwatch-jdbc</artifactId>
+                  <version>${project.version}</version>
+                  <classifier>adapter</classifier>
+                  <destFileName>sql.jar</destFileName>
                 </artifactItem>
                 <artifactItem>
                   <groupId>io.ledgerwatch</groupId>

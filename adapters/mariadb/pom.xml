@@ -24,7 +24,7 @@
     <dependency>
       <groupId>org.mariadb.jdbc</groupId>
       <artifactId>mariadb-java-client</artifactId>
-      <version>3.5.11</version>
+      <version>${mariadb-driver.version}</version>
     </dependency>
     <dependency>
       <groupId>io.debezium</groupId>

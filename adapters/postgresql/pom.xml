@@ -24,7 +24,7 @@
     <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
-      <version>42.7.15</version>
+      <version>${postgresql-driver.version}</version>
     </dependency>
     <!-- The driver's classes carry these annotations, and javac warns if it cannot read them. -->
     <dependency>

@@ -115,6 +115,11 @@ public class ForwardingStore implements Store {
   }
 
   @Override
+  public List<String> blindSpots() {
+    return inner.blindSpots();
+  }
+
+  @Override
   public Optional<Pins> pins() {
     return inner.pins();
   }

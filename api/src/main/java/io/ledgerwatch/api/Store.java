@@ -125,6 +125,11 @@ public interface Store extends AutoCloseable {
     return List.of();
   }
 
+  /** Sentences for the report, on what cannot be checked because of how this adapter works. */
+  default List<String> blindSpots() {
+    return List.of();
+  }
+
   /** A way to say which old versions are still needed. */
   default Optional<Pins> pins() {
     return Optional.empty();

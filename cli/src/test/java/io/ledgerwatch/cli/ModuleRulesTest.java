@@ -42,6 +42,7 @@ class ModuleRulesTest {
                       "adapters/etcd",
                       "adapters/mongodb",
                       "adapters/sql",
+                      "adapters/jdbc",
                       "adapters/mariadb",
                       "adapters/remote",
                       "adapters/postgresql",
@@ -66,6 +67,7 @@ class ModuleRulesTest {
     "remote,   remote api",
     "kafka,    kafka sql api",
     "sql,      sql api",
+    "jdbc,     jdbc sql api",
     "postgresql, postgresql sql api",
   })
   void aModuleUsesOnlyThoseBeneathIt(String module, String allowed) {

@@ -16,7 +16,7 @@ public final class BlindSpots {
   private BlindSpots() {}
 
   public static List<String> of(Store store) {
-    List<String> notes = new ArrayList<>();
+    List<String> notes = new ArrayList<>(store.blindSpots());
     BiConsumer<Predicate<CopyKind>, String> note =
         (kinds, text) -> {
           List<String> copies = Copies.names(store, kinds);

@@ -1,0 +1,207 @@
+package io.ledgerwatch.jdbc;
+
+import io.ledgerwatch.api.MemberInfo;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.Sql;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** What is behind one endpoint, and this process's connections to it. */
+final class JdbcServer implements AutoCloseable {
+  /** How long the server may be silent: for a question, for a read or write, and for set-up. */
+  static final Duration QUICK = Duration.ofSeconds(2);
+
+  static final Duration USUAL = Duration.ofSeconds(5);
+  static final Duration SLOW = Duration.ofSeconds(60);
+
+  /** A dialect lets the server end a writer's idle session, which frees a paused node's locks. */
+  private static final Duration WRITERS_KEPT = Duration.ofSeconds(3);
+
+  private final String endpoint;
+  private final DialectFile dialect;
+  private final Connections.Opener opener;
+  private final boolean balances;
+  private final Connections reads;
+  private final Connections bookkeeping;
+  private final Connections transfers;
+
+  JdbcServer(
+      String endpoint, DialectFile dialect, JournalOptions options, Connections.Opener opener) {
+    this.endpoint = endpoint;
+    this.dialect = dialect;
+    this.opener = opener;
+    balances = options.balanced().contains(endpoint);
+    reads = connections(Connection.TRANSACTION_READ_COMMITTED, "session");
+    bookkeeping = forWriting(Connection.TRANSACTION_READ_COMMITTED);
+    transfers = forWriting(options.isolation());
+  }
+
+  String endpoint() {
+    return endpoint;
+  }
+
+  /** Whether the plan says that each connection may reach another reader. */
+  boolean balances() {
+    return balances;
+  }
+
+  Connections reads() {
+    return reads;
+  }
+
+  /** For heartbeats, fences and other markers. */
+  Connections bookkeeping() {
+    return bookkeeping;
+  }
+
+  /** These have the plan's isolation level. */
+  Connections transfers() {
+    return transfers;
+  }
+
+  /** Does the work in one transaction, and commits that. */
+  <T extends @Nullable Object> T call(Duration silence, Connections.Work<T> work) {
+    Connection connection = reads.take();
+    boolean sound = false;
+    try {
+      limit(connection, silence);
+      connection.setAutoCommit(false);
+      T result = work.on(connection);
+      connection.commit();
+      sound = true;
+      return result;
+    } catch (SQLException e) {
+      StoreException failure = reads.failed(e);
+      throw dialect.lists("missing_table", e)
+          ? new StoreException(
+              StoreException.Kind.NO_TABLES, String.valueOf(failure.getMessage()), e)
+          : failure;
+    } finally {
+      reads.giveBack(connection, sound || rollBack(connection));
+    }
+  }
+
+  /** Like {@link #call}, with no result. */
+  void run(Duration silence, Step step) {
+    call(
+        silence,
+        connection -> {
+          step.on(connection);
+          return true;
+        });
+  }
+
+  /**
+   * Ends a transaction for good, and says whether its connection can be used again. One that cannot
+   * roll back is cut off, because some drivers commit when they are closed in the ordinary way.
+   */
+  static boolean rollBack(Connection connection) {
+    try {
+      connection.rollback();
+      return true;
+    } catch (SQLException e) {
+      Connections.abort(connection);
+      return false;
+    }
+  }
+
+  static void limit(Connection connection, Duration silence) throws SQLException {
+    connection.setNetworkTimeout(Runnable::run, (int) silence.toMillis());
+  }
+
+  boolean isWritable(Connection connection) throws SQLException {
+    return !balances && ask(connection, "writable").matches("(?i)1|t|true");
+  }
+
+  /** The server's term as the writer, which is 0 in a dialect with no terms. Empty for a reader. */
+  OptionalLong term(Connection connection) throws SQLException {
+    if (!isWritable(connection)) {
+      return OptionalLong.empty();
+    }
+    String term = ask(connection, "term");
+    if (!term.matches("[0-9]{0,18}")) {
+      throw new SQLException("the dialect's query term must give a whole number");
+    }
+    return OptionalLong.of(term.isEmpty() ? 0 : Long.parseLong(term));
+  }
+
+  /** The answer to one of the dialect's queries. It is empty if the dialect has no such query. */
+  String ask(Connection connection, String key) throws SQLException {
+    String query = dialect.text(key);
+    try {
+      return query.isEmpty() ? "" : Sql.text(connection, query).orElse("");
+    } catch (SQLException e) {
+      throw inKey(key, e);
+    }
+  }
+
+  MemberInfo info() {
+    return call(
+        QUICK,
+        connection -> {
+          DatabaseMetaData about = connection.getMetaData();
+          return new MemberInfo(
+              endpoint,
+              "",
+              balances ? "the readers behind " + endpoint : ask(connection, "identity"),
+              about.getDatabaseProductName() + " " + about.getDatabaseProductVersion(),
+              Map.of());
+        });
+  }
+
+  @Override
+  public void close() {
+    List.of(reads, bookkeeping, transfers).forEach(Connections::close);
+  }
+
+  private Connections forWriting(int isolation) {
+    return connections(isolation, "session", "write_session")
+        .keptFor(WRITERS_KEPT, System::nanoTime);
+  }
+
+  private Connections connections(int isolation, String... sessionKeys) {
+    return new Connections(endpoint, dialect.text("identity"), () -> open(isolation, sessionKeys));
+  }
+
+  private Connection open(int isolation, String... sessionKeys) throws SQLException {
+    Connection connection = opener.open();
+    try {
+      limit(connection, USUAL);
+      connection.setTransactionIsolation(isolation);
+      for (String key : sessionKeys) {
+        execute(connection, key);
+      }
+      return connection;
+    } catch (SQLException e) {
+      Connections.discard(connection);
+      throw e;
+    }
+  }
+
+  private void execute(Connection connection, String key) throws SQLException {
+    try {
+      for (String statement : dialect.statements(key)) {
+        Sql.execute(connection, statement);
+      }
+    } catch (SQLException e) {
+      throw inKey(key, e);
+    }
+  }
+
+  private static SQLException inKey(String key, SQLException e) {
+    return new SQLException(
+        e.getMessage() + " (in the dialect's key " + key + ")", e.getSQLState(), e);
+  }
+
+  /** Work with no result. */
+  interface Step {
+    void on(Connection connection) throws SQLException;
+  }
+}

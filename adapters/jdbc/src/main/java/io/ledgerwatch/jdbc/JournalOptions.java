@@ -1,0 +1,32 @@
+package io.ledgerwatch.jdbc;
+
+import io.ledgerwatch.api.kit.Options;
+import java.sql.Connection;
+import java.util.List;
+
+/**
+ * The options of every store whose history is a journal.
+ *
+ * @param isolation the level of transfers, as JDBC numbers it
+ * @param inFlight how many transfers a node may have open at once
+ * @param balanced the endpoints that spread their connections over several readers
+ */
+public record JournalOptions(int isolation, int inFlight, List<String> balanced) {
+  public static final String BALANCED = "balanced_readers";
+
+  static JournalOptions of(Options options) {
+    int isolation =
+        switch (options.choice("isolation", "read-committed", "repeatable-read", "serializable")) {
+          case "repeatable-read" -> Connection.TRANSACTION_REPEATABLE_READ;
+          case "serializable" -> Connection.TRANSACTION_SERIALIZABLE;
+          default -> Connection.TRANSACTION_READ_COMMITTED;
+        };
+    return new JournalOptions(
+        isolation,
+        (int) options.number("in_flight", 8, 1, 256),
+        options
+            .text(BALANCED)
+            .map(text -> List.of(text.strip().split("\\s*,\\s*", -1)))
+            .orElse(List.of()));
+  }
+}

@@ -1,0 +1,187 @@
+package io.ledgerwatch.jdbc;
+
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.Style;
+import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlTable;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Sends transactions to the endpoint that takes writes, each with its journal row. */
+final class JournalWriter implements AutoCloseable {
+  private static final long HEARTBEAT = Keys.of(Keys.MARKERS, 0);
+  private static final Duration COMMIT_WAIT = Duration.ofSeconds(1);
+  private static final int FILL_ROWS = 2_000;
+
+  private final JdbcCluster cluster;
+  private final Journal journal;
+  private final RowWrites writes;
+  private final Pool transfers;
+
+  /** Heartbeats and fences never wait for a thread behind transfers. */
+  private final Pool bookkeeping = new Pool("commit-marker", 4, COMMIT_WAIT);
+
+  private final Pool fills = new Pool("fill", 4, JdbcServer.SLOW);
+
+  JournalWriter(JdbcCluster cluster, Style style) {
+    this.cluster = cluster;
+    journal = new Journal(cluster.tables());
+    writes = new RowWrites(cluster.tables(), style);
+    transfers = new Pool("commit", cluster.options().inFlight(), COMMIT_WAIT);
+  }
+
+  CompletableFuture<Commits> commit(Transactions batch) {
+    Commits answers = new Commits(batch.size());
+    return CompletableFuture.allOf(
+            IntStream.range(0, batch.size())
+                .mapToObj(transaction -> submit(batch, transaction, answers))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((done, failure) -> answers);
+  }
+
+  /** The rows that it makes are in no journal row, so history begins after them. */
+  CompletableFuture<Void> fill(KeyRange range, byte[] value) {
+    return fills.run(
+        () -> {
+          for (long from = range.from(); from < range.to(); from += FILL_ROWS) {
+            KeyRange part = new KeyRange(from, Math.min(range.to(), from + FILL_ROWS));
+            JdbcServer.Step insert = connection -> insertMissing(connection, part, value);
+            try {
+              cluster.writer().run(JdbcServer.SLOW, insert);
+            } catch (StoreException anotherNodeWasFirst) {
+              cluster.writer().run(JdbcServer.SLOW, insert);
+            }
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    List.of(transfers, bookkeeping, fills).forEach(Pool::close);
+  }
+
+  private CompletableFuture<Void> submit(Transactions batch, int transaction, Commits answers) {
+    answers.set(transaction, Commits.Status.REFUSED, 0); // It stands unless COMMIT is sent.
+    // Rows are written in key order, so that transfers never deadlock.
+    List<Integer> order =
+        IntStream.range(batch.firstWrite(transaction), batch.endWrite(transaction))
+            .boxed()
+            .sorted(Comparator.comparingLong(batch.keys()::get))
+            .toList();
+    boolean movesMoney =
+        order.stream().anyMatch(write -> SqlTable.of(batch.keys().get(write)) == SqlTable.ACCOUNT);
+    return (movesMoney ? transfers : bookkeeping)
+        .run(
+            () -> {
+              JdbcServer server = cluster.writer();
+              answers.sentTo(transaction, cluster.servers().indexOf(server));
+              send(
+                  movesMoney ? server.transfers() : server.bookkeeping(),
+                  connection -> write(connection, batch, order),
+                  status -> answers.set(transaction, status, 0));
+              answers.heard(transaction, System.nanoTime());
+            });
+  }
+
+  /**
+   * A failure may leave half of the transaction open, as a lock's timeout does on MySQL. So the
+   * connection is rolled back or cut off before it is used again, and before the refusal is told.
+   */
+  private void send(
+      Connections connections,
+      Connections.Work<Boolean> statements,
+      Consumer<Commits.Status> answer) {
+    Connection connection = connections.take();
+    boolean committed = false;
+    boolean fit = true;
+    try {
+      connection.setAutoCommit(false);
+      if (statements.on(connection)) {
+        answer.accept(Commits.Status.UNKNOWN);
+        answer.accept(commitOn(connection));
+        committed = true;
+      }
+    } catch (SQLException e) {
+      // A conflict leaves the session fit. After any other error it may be on a former writer.
+      fit = String.valueOf(e.getSQLState()).matches("(23|40).*");
+      throw connections.failed(e);
+    } finally {
+      connections.giveBack(connection, (committed || JdbcServer.rollBack(connection)) && fit);
+    }
+  }
+
+  /** A warning may say that the standbys have not confirmed the commit, so it is then unknown. */
+  private Commits.Status commitOn(Connection connection) throws SQLException {
+    connection.clearWarnings();
+    try {
+      connection.commit();
+    } catch (SQLException e) {
+      if (cluster.tables().dialect().lists("refused_at_commit", e)) {
+        connection.rollback();
+        return Commits.Status.REFUSED;
+      }
+      throw e;
+    }
+    return connection.getWarnings() == null ? Commits.Status.COMMITTED : Commits.Status.UNKNOWN;
+  }
+
+  private boolean write(Connection connection, Transactions batch, List<Integer> order)
+      throws SQLException {
+    List<RowImages> rows = new ArrayList<>();
+    for (int write : order) {
+      Optional<RowImages> row =
+          writes.write(
+              connection,
+              batch.keys().get(write),
+              batch.expected().get(write),
+              batch.values().get(write));
+      if (row.isEmpty()) {
+        return false;
+      }
+      rows.add(row.get());
+    }
+    if (rows.stream().anyMatch(row -> row.key() == HEARTBEAT)) {
+      journal.cut(connection, rows);
+    } else {
+      journal.append(connection, rows);
+    }
+    return true;
+  }
+
+  private void insertMissing(Connection connection, KeyRange range, byte[] value)
+      throws SQLException {
+    SqlTable table = SqlTable.of(range.from());
+    long first = Keys.index(range.from());
+    long last = Keys.index(range.to() - 1);
+    String query = "SELECT id FROM " + cluster.tables().name(table) + " WHERE id BETWEEN ? AND ?";
+    Set<Long> present =
+        new HashSet<>(Sql.list(connection, row -> row.getLong(1), query, first, last));
+    try (PreparedStatement insert = connection.prepareStatement(writes.insert(table))) {
+      for (long id = first; id <= last; id++) {
+        if (!present.contains(id)) {
+          insert.setLong(1, id);
+          insert.setObject(2, JournalTables.parameter(table, value));
+          insert.addBatch();
+        }
+      }
+      insert.executeBatch();
+    }
+  }
+}

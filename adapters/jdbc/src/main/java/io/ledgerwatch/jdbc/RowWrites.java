@@ -1,0 +1,108 @@
+package io.ledgerwatch.jdbc;
+
+import static io.ledgerwatch.jdbc.JournalTables.parameter;
+
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Style;
+import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlTable;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Writes single rows in the plan's style, and tells what each write really replaced. */
+record RowWrites(JournalTables tables, Style style) {
+  /** Empty if the write's condition does not hold. The transaction must then be rolled back. */
+  Optional<RowImages> write(
+      Connection connection, long key, byte @Nullable [] expected, byte @Nullable [] value)
+      throws SQLException {
+    if (SqlTable.of(key) == SqlTable.ACCOUNT
+        && style.writesDifferences()
+        && expected != null
+        && value != null) {
+      long difference = Math.subtractExact(RowImages.number(value), RowImages.number(expected));
+      return style == Style.RELATIVE
+          ? add(connection, key, difference)
+          : readThenWrite(connection, key, difference);
+    }
+    return replace(connection, key, expected, value)
+        ? Optional.of(new RowImages(key, expected, value))
+        : Optional.empty();
+  }
+
+  private boolean replace(
+      Connection connection, long key, byte @Nullable [] expected, byte @Nullable [] value)
+      throws SQLException {
+    SqlTable table = SqlTable.of(key);
+    String name = tables.name(table);
+    long id = Keys.index(key);
+    if (expected == null) {
+      return value != null
+          && Sql.update(connection, insert(table), id, parameter(table, value)) == 1;
+    }
+    String unchanged = " WHERE id = ? AND " + table.column() + " = ?";
+    if (value == null) {
+      return Sql.update(
+              connection, "DELETE FROM " + name + unchanged, id, parameter(table, expected))
+          == 1;
+    }
+    String update = "UPDATE " + name + " SET " + table.column() + " = ?" + unchanged;
+    return Sql.update(connection, update, parameter(table, value), id, parameter(table, expected))
+        == 1;
+  }
+
+  String insert(SqlTable table) {
+    return "INSERT INTO " + tables.name(table) + " (id, " + table.column() + ") VALUES (?, ?)";
+  }
+
+  private Optional<RowImages> add(Connection connection, long key, long difference)
+      throws SQLException {
+    String update =
+        "UPDATE " + accounts() + " SET balance = balance + ? WHERE id = ? AND balance + ? >= 0";
+    if (Sql.update(connection, update, difference, Keys.index(key), difference) != 1) {
+      return Optional.empty();
+    }
+    return balance(connection, plainRead(), key)
+        .map(after -> images(key, Math.subtractExact(after, difference), after));
+  }
+
+  /**
+   * The new balance rests on the first read, as in an application. The journal must have the
+   * balance that is overwritten, or else a lost update would be blamed on its victim.
+   */
+  private Optional<RowImages> readThenWrite(Connection connection, long key, long difference)
+      throws SQLException {
+    boolean locks = style == Style.LOCKING;
+    Optional<Long> read = balance(connection, locks ? tables.lockAccount() : plainRead(), key);
+    if (read.isEmpty() || Math.addExact(read.get(), difference) < 0) {
+      return Optional.empty();
+    }
+    long after = read.get() + difference;
+    Optional<Long> overwritten = locks ? read : balance(connection, tables.lockAccount(), key);
+    int written =
+        Sql.update(
+            connection,
+            "UPDATE " + accounts() + " SET balance = ? WHERE id = ?",
+            after,
+            Keys.index(key));
+    return overwritten.filter(any -> written == 1).map(before -> images(key, before, after));
+  }
+
+  private static Optional<Long> balance(Connection connection, String query, long key)
+      throws SQLException {
+    return Sql.list(connection, row -> row.getLong(1), query, Keys.index(key)).stream().findFirst();
+  }
+
+  private static RowImages images(long key, long before, long after) {
+    return new RowImages(key, RowImages.bytes(before), RowImages.bytes(after));
+  }
+
+  private String plainRead() {
+    return "SELECT balance FROM " + accounts() + " WHERE id = ?";
+  }
+
+  private String accounts() {
+    return tables.name(SqlTable.ACCOUNT);
+  }
+}
