@@ -63,12 +63,12 @@ class ModuleRulesTest {
     "report,   report audit api",
     "etcd,     etcd api",
     "mongodb,  mongodb api",
-    "mariadb,  mariadb sql api",
+    "mariadb,  mariadb jdbc sql api",
     "remote,   remote api",
     "kafka,    kafka sql api",
     "sql,      sql api",
     "jdbc,     jdbc sql api",
-    "postgresql, postgresql sql api",
+    "postgresql, postgresql jdbc sql api",
   })
   void aModuleUsesOnlyThoseBeneathIt(String module, String allowed) {
     String[] packages =

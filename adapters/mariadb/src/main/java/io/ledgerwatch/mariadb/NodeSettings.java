@@ -1,5 +1,6 @@
 package io.ledgerwatch.mariadb;
 
+import io.ledgerwatch.jdbc.JournalVariant;
 import io.ledgerwatch.api.MemberInfo;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
@@ -88,7 +89,7 @@ record NodeSettings(
   List<String> check(StoreAdapter.Needs needs) {
     requireAsPlanned();
     Release lowest = product().either(new Release(10, 11, 0), new Release(8, 4, 0));
-    Release.in(get("version")).ifPresent(release -> release.require(lowest, endpoint));
+    JournalVariant.advising(() -> Release.in(get("version")).ifPresent(release -> release.require(lowest, endpoint)));
     List<String> wrong =
         amiss().entrySet().stream()
             .map(
@@ -102,7 +103,7 @@ record NodeSettings(
               + String.join(", ", wrong)
               + (amiss().containsKey("wsrep_on")
                   ? "; for a source with replicas, set store.options.replication = \"semi-sync\" or \"async\""
-                  : ""));
+                  : JournalVariant.ADVICE));
     }
     long kept = Long.parseLong(get("binlog_expire_logs_seconds"));
     if (kept != 0 && kept < needs.history().toSeconds()) {

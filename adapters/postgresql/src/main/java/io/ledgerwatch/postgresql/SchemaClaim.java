@@ -1,5 +1,6 @@
 package io.ledgerwatch.postgresql;
 
+import io.ledgerwatch.jdbc.JournalVariant;
 import io.ledgerwatch.api.StoreAdapter.Needs;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
@@ -89,12 +90,12 @@ final class SchemaClaim implements AutoCloseable {
     layout.columns().requireMaker();
     Optional<PostgresSetup> setup = PostgresSetup.of(layout);
     ServerInfo facts = onPrimary(ServerInfo::on);
-    facts.requireRelease(members.primary());
+    JournalVariant.advising(() -> facts.requireRelease(members.primary()));
     facts
         .undecodable()
         .ifPresent(
             need -> {
-              throw new IllegalArgumentException("to read PostgreSQL's history, a run " + need);
+              throw new IllegalArgumentException("to read PostgreSQL's history, a run " + need + JournalVariant.ADVICE);
             });
     members.servers().forEach(server -> requireFit(server, needs));
     options.all().writeEndpoint().ifPresent(this::requireLeadsHere);

@@ -1,6 +1,8 @@
 package io.ledgerwatch.cli.adapter;
 
+import io.ledgerwatch.api.AdapterVariant;
 import io.ledgerwatch.api.StoreAdapter;
+import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.StoreWrapper;
 import io.ledgerwatch.hosted.HostedAdapter;
 import java.io.File;
@@ -17,6 +19,7 @@ import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Finds adapters and wrappers. The plan's jars share one class loader, so that an adapter can bring
@@ -48,6 +51,17 @@ public final class AdapterLoader {
 
   /** The adapter for a {@code store.kind}. One in the plan's jars wins over a bundled one. */
   public StoreAdapter adapter(String kind) {
+    return first(kind, adapter -> !(adapter instanceof AdapterVariant));
+  }
+
+  /** The same, unless the store's options choose an {@link AdapterVariant} of that kind. */
+  public StoreAdapter adapter(String kind, StoreSettings settings) {
+    return first(
+        kind,
+        adapter -> !(adapter instanceof AdapterVariant variant) || variant.isChosenBy(settings));
+  }
+
+  private StoreAdapter first(String kind, Predicate<StoreAdapter> fits) {
     List<StoreAdapter> found = new ArrayList<>(BUILT_IN);
     found.addAll(load(StoreAdapter.class, planJars));
     TreeSet<String> known = new TreeSet<>();
@@ -60,7 +74,7 @@ public final class AdapterLoader {
       }
     }
     for (StoreAdapter adapter : found) {
-      if (adapter.name().equals(kind)) {
+      if (adapter.name().equals(kind) && fits.test(adapter)) {
         return adapter;
       }
       known.add(adapter.name());

@@ -122,7 +122,7 @@ public final class RunConnection implements AutoCloseable {
 
   /** Opens a real store through its adapter, with no follower. */
   Store openAdapter() {
-    return adapters().adapter(wiring.kind()).open(wiring.settings());
+    return adapters().adapter(wiring.kind(), wiring.settings()).open(wiring.settings());
   }
 
   /**

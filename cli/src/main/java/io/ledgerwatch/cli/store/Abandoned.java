@@ -90,7 +90,7 @@ public final class Abandoned {
     BiConsumer<String, StoreSettings> add =
         (kind, settings) -> {
           try {
-            all.add(new Claim(loader.adapter(kind), settings));
+            all.add(new Claim(loader.adapter(kind, settings), settings));
           } catch (IllegalArgumentException gone) {
             LOG.warn("What the run made in {} stays until `clean`", kind, gone);
           }

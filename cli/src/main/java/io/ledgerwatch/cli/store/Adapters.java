@@ -23,11 +23,12 @@ public final class Adapters {
   private Adapters() {}
 
   public static StoreAdapter of(Plan.Store store) {
-    return asking("store", () -> loader(store).adapter(store.kind()));
+    return asking("store", () -> loader(store).adapter(store.kind(), store.settings()));
   }
 
   public static StoreAdapter of(Plan.Store store, Follower follower) {
-    return asking(subject(follower), () -> loader(store).adapter(follower.kind()));
+    return asking(
+        subject(follower), () -> loader(store).adapter(follower.kind(), follower.settings()));
   }
 
   /** Whether its adapter can be asked nothing without starting a program of the user's. */

@@ -2,6 +2,8 @@ package io.ledgerwatch.mariadb.server;
 
 import io.ledgerwatch.api.kit.LogFolder;
 import io.ledgerwatch.api.kit.Options;
+import io.ledgerwatch.jdbc.JournalOptions;
+import io.ledgerwatch.jdbc.JournalVariant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -47,10 +49,13 @@ public record MariaOptions(
             "sync_wait",
             "fresh_reads",
             "in_flight",
+            JournalVariant.OPTION,
+            JournalOptions.BALANCED,
             "atomic");
     // Each of these refuses a bad value.
     all.writeEndpoint();
     LogFolder.of(all);
+    JournalVariant.isOn(all);
     ReplicationMode replication = product.replication(all);
     boolean galera = replication == ReplicationMode.GALERA;
     for (String name : List.of("provider", "sync_wait")) {

@@ -135,6 +135,11 @@ public record MariaServer(
     return new Connections(endpoint.toString(), WHO, new Backoff(opener, System::nanoTime));
   }
 
+  /** One new connection, with the server's default settings. */
+  public Connection dialPlainly() throws SQLException {
+    return connect(Duration.ofMillis(CONNECT_MILLIS));
+  }
+
   /** The plan's write endpoint, with the same login. */
   public Optional<MariaServer> pooler() {
     return options

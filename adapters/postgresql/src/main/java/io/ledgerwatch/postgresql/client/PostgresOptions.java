@@ -2,6 +2,8 @@ package io.ledgerwatch.postgresql.client;
 
 import io.ledgerwatch.api.kit.LogFolder;
 import io.ledgerwatch.api.kit.Options;
+import io.ledgerwatch.jdbc.JournalOptions;
+import io.ledgerwatch.jdbc.JournalVariant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,6 +54,8 @@ public record PostgresOptions(
             "query_timeout_seconds",
             "wal_budget_mb",
             "raw_wal",
+            JournalVariant.OPTION,
+            JournalOptions.BALANCED,
             LogFolder.OPTION,
             "subscriber",
             "promote",
@@ -91,6 +95,7 @@ public record PostgresOptions(
     // Each of these refuses a bad value.
     all.writeEndpoint();
     LogFolder.of(all);
+    JournalVariant.isOn(all);
     options.hasOwnPooler();
     options.poolMode();
     options.subscriber();
@@ -131,9 +136,14 @@ public record PostgresOptions(
     return all.choice("pool_mode", "transaction", "session", "statement");
   }
 
+  /** Whether the history is a journal in tables, so that the run has no slot and no publication. */
+  public boolean keepsJournal() {
+    return JournalVariant.isOn(all);
+  }
+
   /** How a throwaway cluster feeds its subscriber. */
   public String subscriber() {
-    return manager().isPresent() && all.text("subscriber").isEmpty()
+    return (manager().isPresent() || keepsJournal()) && all.text("subscriber").isEmpty()
         ? "none"
         : all.choice("subscriber", "behind-standbys", "direct", "new-slot", "none");
   }

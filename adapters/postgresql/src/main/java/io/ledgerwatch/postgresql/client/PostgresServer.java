@@ -122,11 +122,15 @@ public final class PostgresServer implements AutoCloseable {
 
   /** Connections of the caller's own, with the settings that any client gets. */
   public Connections asGuest() {
-    return new Connections(
-        "PostgreSQL at " + endpoint, WHO, () -> dial(endpoint, new Properties()));
+    return new Connections("PostgreSQL at " + endpoint, WHO, this::dialPlainly);
   }
 
-  /** The same through a pooler, which may give each transaction another session. */
+  /** One new connection, with the settings that any client gets. */
+  public Connection dialPlainly() throws SQLException {
+    return dial(endpoint, new Properties());
+  }
+
+  /** Connections through a pooler, which may give each transaction another session. */
   public Connections through(Endpoint pooler) {
     Properties own = new Properties();
     own.setProperty("prepareThreshold", "0");

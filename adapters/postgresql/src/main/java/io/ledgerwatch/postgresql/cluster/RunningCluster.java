@@ -25,6 +25,7 @@ final class RunningCluster {
   private final @Nullable Subscriber subscriber;
   private final SchemaNames layout;
   private final boolean keepsSubscriberSlot;
+  private final boolean keepsJournal;
   private final Operator operator;
 
   /** Chores can take seconds, and must not hold an election up. Each server has one at a time. */
@@ -44,6 +45,7 @@ final class RunningCluster {
     this.subscriber = subscriber;
     layout = members.get(0).asRun().layout();
     keepsSubscriberSlot = options.keepsSubscriberSlot();
+    keepsJournal = options.keepsJournal();
     operator = operatorOf.apply(this::ready);
   }
 
@@ -100,6 +102,9 @@ final class RunningCluster {
         .run(
             PostgresServer.USUAL,
             connection -> {
+              if (keepsJournal) {
+                return; // Its claim makes its tables, and it reads no slot.
+              }
               if (isNew) {
                 PostgresSchema schema = new PostgresSchema(layout);
                 schema.begin(connection);

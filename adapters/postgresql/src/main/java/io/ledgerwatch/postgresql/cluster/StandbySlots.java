@@ -13,6 +13,9 @@ import java.util.stream.Collectors;
  */
 record StandbySlots(List<Slot> slots) {
   static StandbySlots of(PostgresServer server) {
+    if (server.options().keepsJournal()) {
+      return new StandbySlots(List.of());
+    }
     Slot run = Slot.of(server.layout());
     return new StandbySlots(
         server.options().keepsSubscriberSlot() ? List.of(run, Subscriber.SLOT) : List.of(run));

@@ -68,6 +68,7 @@ clone() {
   oldest=$(run "$bin/psql" -XAt -d "$primary dbname=postgres" -c "SELECT pg_walfile_name(
     min(restart_lsn)) FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary") &&
     run "$bin/pg_basebackup" --no-sync --no-manifest -c fast -d "$primary" -D "$here/next" || return
+  grep -q . "$control/slots" || return 0 # A run with a journal has no slot.
   while read -r slot; do
     mkdir "$next/pg_replslot/$slot" &&
       cp "$source/pg_replslot/$slot/state" "$next/pg_replslot/$slot/" || return

@@ -1,0 +1,44 @@
+package io.ledgerwatch.postgresql;
+
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.kit.Endpoint;
+import io.ledgerwatch.jdbc.DialectFile;
+import io.ledgerwatch.jdbc.JournalVariant;
+import io.ledgerwatch.postgresql.client.PostgresOptions;
+import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.SchemaNames;
+import java.util.List;
+
+/** The adapter for {@code store.kind = "postgresql"} with {@code store.options.journal = true}. */
+public final class PostgresJournalAdapter extends JournalVariant {
+  public PostgresJournalAdapter() {
+    super(
+        new PostgresAdapter(),
+        "pooler",
+        "pool_mode",
+        "batch",
+        "wait_for",
+        "commit_warning",
+        "query_timeout_seconds",
+        "wal_budget_mb",
+        "raw_wal",
+        "subscriber",
+        "downstream");
+  }
+
+  @Override
+  protected Access access(StoreSettings settings) {
+    PostgresOptions options = PostgresOptions.of(settings.options());
+    SchemaNames layout = SchemaNames.of(options, settings.prefix());
+    return new Access(
+        DialectFile.bundled("postgresql"),
+        options.all(),
+        endpoint ->
+            new PostgresServer(
+                    Endpoint.parse(List.of(endpoint)).get(0),
+                    options,
+                    layout,
+                    options.all().login())
+                ::dialPlainly);
+  }
+}
