@@ -1,0 +1,264 @@
+package io.ledgerwatch.cli.stores;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Pins;
+import io.ledgerwatch.api.Snapshots;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreAdapter;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
+import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.api.Values;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+import static io.ledgerwatch.cli.stores.OrdinaryLogin.PRIMARY;
+import static io.ledgerwatch.cli.stores.OrdinaryLogin.REPLICA;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+/** The adapter {@code sql}, call by call, on real servers. */
+@ParameterizedClass
+@ValueSource(strings = {"postgresql", "mariadb"})
+class JournalStoreIT {
+  private static final long HEARTBEAT = Keys.of(Keys.MARKERS, 0);
+  private static final StoreAdapter.Needs NEEDS = new StoreAdapter.Needs(3, 1, Duration.ZERO, Duration.ZERO);
+  private static final KeyRange ACCOUNTS = KeyRange.table(Keys.ACCOUNTS);
+
+  @TempDir static Path folders;
+  private static OrdinaryLogin servers;
+
+  @Parameter String dialect;
+  @TempDir Path dir;
+  private Store store;
+  private int heartbeats;
+
+  @BeforeParameterizedClassInvocation
+  static void start(String dialect) throws Exception {
+    Files.setPosixFilePermissions(folders, PosixFilePermissions.fromString("rwx--x--x"));
+    servers = new OrdinaryLogin(Files.createDirectory(folders.resolve(dialect)), dialect);
+    servers.start();
+  }
+
+  @AfterParameterizedClassInvocation
+  static void stop() throws Exception {
+    servers.stop();
+  }
+
+  @AfterEach
+  void release() {
+    if (store != null) {
+      store.close();
+    }
+    servers.adapter.release(servers.settings(Style.CONDITIONAL, dialect));
+  }
+
+  @Test
+  void aTransferBetweenColdAccountsIsListedAfterEarlierOnesBetweenHotAccounts() {
+    open(Style.CONDITIONAL);
+    commit("0:100:99");
+    commit("0:99:98");
+    commit("2:100:101");
+    heartbeat();
+    assertThat(changes("primary", 1, 5)).containsExactly("2 0:100:99", "3 0:99:98", "4 2:100:101");
+  }
+
+  @Test
+  void aReplicasSnapshotLacksTheUpdatesInsertsAndDeletesThatHaveNoPositionYet() throws Exception {
+    open(Style.CONDITIONAL);
+    commit("0:100:90");
+    heartbeat();
+    commit("0:90:80", "1:100:", "7::110");
+    awaitOnReplica("SELECT 1 FROM ledgerwatch.account WHERE id = 7");
+    try (Snapshots.Snapshot snapshot = snapshot("replica-1")) {
+      assertThat(snapshot.isPrefix()).isTrue();
+      assertThat(accounts(snapshot)).containsExactly("0:90", "1:100", "2:100");
+    }
+  }
+
+  @Test
+  void aBalanceThatIsWrongOnAReplicaStaysWrongByAsMuchWhenCommitsAreUndone() throws Exception {
+    open(Style.CONDITIONAL);
+    commit("0:100:90");
+    servers.sql(PRIMARY, "UPDATE ledgerwatch.account SET balance = 95 WHERE id = 0");
+    awaitOnReplica("SELECT 1 FROM ledgerwatch.account WHERE balance = 95");
+    try (Snapshots.Snapshot snapshot = snapshot("replica-1")) {
+      assertThat(accounts(snapshot)).containsExactly("0:105", "1:100", "2:100");
+    }
+  }
+
+  @Test
+  void aWritersSnapshotShowsCommitsThatNoHeartbeatHasCutSoThatASecondWriterIsSeen() {
+    open(Style.CONDITIONAL);
+    commit("0:100:90");
+    try (Snapshots.Snapshot snapshot = snapshot("primary")) {
+      assertThat(snapshot.isPrefix()).isFalse();
+      assertThat(accounts(snapshot)).containsExactly("0:90", "1:100", "2:100");
+    }
+  }
+
+  @Test
+  void aLostUpdateIsListedWithTheBalanceThatItOverwroteAndNotTheOneThatItRead() throws Exception {
+    open(Style.READ_WRITE, dialectWith("session ="));
+    try (Connection rival = lockAccount(0)) {
+      CompletableFuture<Commits> loser = store.commit(transaction("0:100:99"));
+      await().atMost(Duration.ofMinutes(1)).until(servers::someoneWaitsForALock);
+      OrdinaryLogin.sql(rival, "UPDATE ledgerwatch.account SET balance = 150 WHERE id = 0");
+      rival.commit();
+      assertThat(loser.join().status(0)).isEqualTo(Commits.Status.COMMITTED);
+    }
+    heartbeat();
+    assertThat(changes("primary", 1, 3)).containsExactly("2 0:150:99");
+  }
+
+  @Test
+  void aTransferThatTimesOutOnItsSecondLegIsRefusedAndItsFirstLegNeverCommits() throws Exception {
+    open(Style.RELATIVE);
+    try (Connection unused = lockAccount(1)) {
+      assertThat(store.commit(transaction("0:100:90", "1:100:110")).join().status(0)).isEqualTo(Commits.Status.REFUSED);
+    }
+    commit("2:100:101");
+    assertThat(servers.sql(PRIMARY, "SELECT balance FROM ledgerwatch.account ORDER BY id")).containsExactly("100", "100", "101");
+  }
+
+  @Test
+  void aTransferWhoseSecondConditionFailsLeavesNothingForTheNextOneToCommit() throws Exception {
+    open(Style.CONDITIONAL);
+    assertThat(store.commit(transaction("0:100:90", "1:55:65")).join().status(0)).isEqualTo(Commits.Status.REFUSED);
+    commit("2:100:101");
+    assertThat(servers.sql(PRIMARY, "SELECT balance FROM ledgerwatch.account ORDER BY id")).containsExactly("100", "100", "101");
+  }
+
+  @Test
+  void aPinLeavesOnlyTheHistoryAboveItAndAGapIsNeverPassedOver() throws Exception {
+    open(Style.CONDITIONAL);
+    for (int balance = 100; balance > 96; balance--) {
+      commit("0:" + balance + ":" + (balance - 1));
+      heartbeat();
+    }
+    store.pins().orElseThrow().pin(Pins.AUDIT, 5, Duration.ofMinutes(1)).join();
+    assertThat(servers.sql(PRIMARY, "SELECT id FROM ledgerwatch.journal")).isEmpty();
+    assertThat(servers.sql(PRIMARY, "SELECT id FROM ledgerwatch.cut ORDER BY id")).containsExactly("5", "7", "9");
+    assertThat(changes("primary", 5, 9)).containsExactly("6 0:98:97", "8 0:97:96");
+    assertFails(1, 9, StoreException.Kind.COLLECTED);
+    assertFails(5, 10, StoreException.Kind.NOT_YET);
+    servers.sql(PRIMARY, "DELETE FROM ledgerwatch.cut WHERE id = 7");
+    assertFails(5, 9, StoreException.Kind.COLLECTED);
+  }
+
+  @Test
+  void aDialectIsRefusedWithAllOfItsMistakesAndLeavesNoTable() throws Exception {
+    String careless = dialectWith("begin_snapshot = SET TRANSACTION ISOLATION LEVEL READ COMMITTED\nlock_account = SELECT nonsense FROM {account} WHERE id = ?");
+    assertThatThrownBy(() -> open(Style.CONDITIONAL, careless)).hasMessageContainingAll("begin_snapshot", "nonsense");
+    assertThat(servers.sql(PRIMARY, "SELECT 1 FROM information_schema.tables WHERE table_schema = 'ledgerwatch'")).isEmpty();
+  }
+
+  @Test
+  void tablesThatARunHoldsOrThatSomeoneElseMadeAreRefusedAndKept() throws Exception {
+    open(Style.CONDITIONAL);
+    StoreSettings settings = servers.settings(Style.CONDITIONAL, dialect);
+    assertThatThrownBy(() -> servers.adapter.claim(settings, NEEDS)).hasMessageContaining("another run holds");
+    servers.sql(PRIMARY, "ALTER TABLE ledgerwatch.ledgerwatch_owner RENAME TO " + (dialect.equals("mariadb") ? "ledgerwatch." : "") + "other");
+    assertThatThrownBy(() -> servers.adapter.claim(settings, NEEDS)).hasMessageContaining("ledgerwatch.account is there already");
+    servers.adapter.remove(settings);
+    assertThat(servers.number(PRIMARY, "SELECT count(*) FROM ledgerwatch.account")).isEqualTo(3);
+    servers.sql(PRIMARY, "ALTER TABLE ledgerwatch.other RENAME TO " + (dialect.equals("mariadb") ? "ledgerwatch." : "") + "ledgerwatch_owner");
+  }
+
+  private void open(Style style) {
+    open(style, dialect);
+  }
+
+  private void open(Style style, String dialectOrFile) {
+    StoreSettings settings = servers.settings(style, dialectOrFile);
+    servers.adapter.claim(settings, NEEDS);
+    store = servers.adapter.open(settings);
+    store.fill(new KeyRange(0, 3), "100".getBytes(UTF_8)).join();
+  }
+
+  private String dialectWith(String lines) throws IOException {
+    return Files.writeString(dir.resolve("own.properties"), "extends = " + dialect + "\n" + lines).toString();
+  }
+
+  private static Connection lockAccount(long id) throws SQLException {
+    Connection connection = servers.connect(PRIMARY);
+    connection.setAutoCommit(false);
+    OrdinaryLogin.sql(connection, "SELECT 1 FROM ledgerwatch.account WHERE id = " + id + " FOR UPDATE");
+    return connection;
+  }
+
+  private static void awaitOnReplica(String query) {
+    await().atMost(Duration.ofMinutes(1)).until(() -> !servers.sql(REPLICA, query).isEmpty());
+  }
+
+  /** Each write is {@code key:expected:value}, where an empty value is no row. */
+  private static Transactions transaction(String... writes) {
+    Transactions batch = new Transactions(writes.length);
+    for (String write : writes) {
+      String[] parts = write.split(":", -1);
+      batch.keys().add(Long.parseLong(parts[0]));
+      batch.stamps().add(0);
+      batch.expected().add(parts[1].isEmpty() ? null : parts[1].getBytes(UTF_8));
+      batch.values().add(parts[2].isEmpty() ? null : parts[2].getBytes(UTF_8));
+    }
+    batch.end();
+    return batch;
+  }
+
+  private void commit(String... writes) {
+    assertThat(store.commit(transaction(writes)).join().status(0)).isEqualTo(Commits.Status.COMMITTED);
+  }
+
+  private void heartbeat() {
+    commit(HEARTBEAT + ":" + (heartbeats == 0 ? "" : heartbeats) + ":" + ++heartbeats);
+  }
+
+  private Snapshots.Snapshot snapshot(String copy) {
+    return store.snapshots().orElseThrow().open(copy).join();
+  }
+
+  private static List<String> accounts(Snapshots.Snapshot snapshot) {
+    List<String> rows = new ArrayList<>();
+    snapshot.scan(ACCOUNTS, page -> IntStream.range(0, page.size()).forEach(i -> rows.add(page.keys().get(i) + ":" + text(page.values(), i)))).join();
+    return rows;
+  }
+
+  private List<String> changes(String copy, long after, long through) {
+    List<String> lines = new ArrayList<>();
+    Consumer<Changes> list =
+        page -> IntStream.range(0, page.size()).forEach(i -> lines.add("%d %d:%s:%s".formatted(page.versions().get(i), page.keys().get(i), text(page.before(), i), text(page.after(), i))));
+    store.history().orElseThrow().changes(copy, ACCOUNTS, after, through, list).join();
+    return lines;
+  }
+
+  private void assertFails(long after, long through, StoreException.Kind kind) {
+    assertThatThrownBy(() -> changes("primary", after, through)).extracting(failure -> StoreException.of(failure).kind()).isEqualTo(kind);
+  }
+
+  private static String text(Values values, int i) {
+    return values.isAbsent(i) ? "" : new String(values.get(i), UTF_8);
+  }
+}
