@@ -1,17 +1,19 @@
 package io.ledgerwatch.jdbc;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RowImagesTest {
   @Test
   void anyBytesAndAbsentRowsSurviveTheJournalsOneLine() {
     byte[] awkward = "a,b;c\n~ %+é\0".getBytes(UTF_8);
-    List<RowImages> rows = List.of(new RowImages(1, null, awkward), new RowImages(2, new byte[0], null));
+    List<RowImages> rows =
+        List.of(new RowImages(1, null, awkward), new RowImages(2, new byte[0], null));
     String line = RowImages.encode(rows);
     assertThat(line).matches("\\p{Graph}+");
     assertThat(RowImages.decode(line)).usingRecursiveComparison().isEqualTo(rows);
@@ -19,9 +21,18 @@ class RowImagesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"100, 90, 90, 100", "100, 90, 95, 105", "100, 0, , ", "100, 90, junk, junk", ", 5, 5, ", ", 5, 6, 6", "5, , , 5"})
+  @CsvSource({
+    "100, 90, 90, 100",
+    "100, 90, 95, 105",
+    "100, 0, , ",
+    "100, 90, junk, junk",
+    ", 5, 5, ",
+    ", 5, 6, 6",
+    "5, , , 5"
+  })
   void undoingAChangeNeverMendsAWrongRow(String before, String after, String now, String undone) {
-    assertThat(new RowImages(1, bytes(before), bytes(after)).undo(bytes(now))).isEqualTo(bytes(undone));
+    assertThat(new RowImages(1, bytes(before), bytes(after)).undo(bytes(now)))
+        .isEqualTo(bytes(undone));
   }
 
   private static byte[] bytes(String text) {

@@ -1,5 +1,7 @@
 package io.ledgerwatch.jdbc;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import java.io.IOException;
@@ -12,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class SqlAdapterTest {
   @TempDir Path dir;
@@ -49,11 +50,16 @@ class SqlAdapterTest {
 
   @Test
   void aPrefixThatWouldBeReadAsSqlIsRefused() {
-    assertThatThrownBy(() -> validate("a; DROP TABLE b", "dialect", "mysql")).hasMessageContaining("store.prefix");
+    assertThatThrownBy(() -> validate("a; DROP TABLE b", "dialect", "mysql"))
+        .hasMessageContaining("store.prefix");
   }
 
   private static void validate(String prefix, String option, String value) {
-    StoreSettings settings = new StoreSettings(List.of("127.0.0.1:1"), prefix, false, Map.of("dialect", "postgresql"));
-    new SqlAdapter().validate(settings.withOptions(Map.of(option, value)), new StoreAdapter.Needs(2, 1, Duration.ZERO, Duration.ZERO));
+    StoreSettings settings =
+        new StoreSettings(List.of("127.0.0.1:1"), prefix, false, Map.of("dialect", "postgresql"));
+    new SqlAdapter()
+        .validate(
+            settings.withOptions(Map.of(option, value)),
+            new StoreAdapter.Needs(2, 1, Duration.ZERO, Duration.ZERO));
   }
 }

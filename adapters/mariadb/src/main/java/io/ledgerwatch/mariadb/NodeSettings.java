@@ -1,10 +1,10 @@
 package io.ledgerwatch.mariadb;
 
-import io.ledgerwatch.jdbc.JournalVariant;
 import io.ledgerwatch.api.MemberInfo;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Release;
+import io.ledgerwatch.jdbc.JournalVariant;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaOptions;
 import io.ledgerwatch.mariadb.server.MariaServer;
@@ -89,7 +89,8 @@ record NodeSettings(
   List<String> check(StoreAdapter.Needs needs) {
     requireAsPlanned();
     Release lowest = product().either(new Release(10, 11, 0), new Release(8, 4, 0));
-    JournalVariant.advising(() -> Release.in(get("version")).ifPresent(release -> release.require(lowest, endpoint)));
+    JournalVariant.advising(
+        () -> Release.in(get("version")).ifPresent(release -> release.require(lowest, endpoint)));
     List<String> wrong =
         amiss().entrySet().stream()
             .map(

@@ -1,11 +1,11 @@
 package io.ledgerwatch.postgresql;
 
-import io.ledgerwatch.jdbc.JournalVariant;
 import io.ledgerwatch.api.StoreAdapter.Needs;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Retry;
+import io.ledgerwatch.jdbc.JournalVariant;
 import io.ledgerwatch.postgresql.client.FoundTable;
 import io.ledgerwatch.postgresql.client.Inventory;
 import io.ledgerwatch.postgresql.client.Members;
@@ -95,7 +95,8 @@ final class SchemaClaim implements AutoCloseable {
         .undecodable()
         .ifPresent(
             need -> {
-              throw new IllegalArgumentException("to read PostgreSQL's history, a run " + need + JournalVariant.ADVICE);
+              throw new IllegalArgumentException(
+                  "to read PostgreSQL's history, a run " + need + JournalVariant.ADVICE);
             });
     members.servers().forEach(server -> requireFit(server, needs));
     options.all().writeEndpoint().ifPresent(this::requireLeadsHere);

@@ -1,5 +1,12 @@
 package io.ledgerwatch.cli.stores;
 
+import static io.ledgerwatch.cli.stores.OrdinaryLogin.PRIMARY;
+import static io.ledgerwatch.cli.stores.OrdinaryLogin.REPLICA;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.KeyRange;
@@ -33,19 +40,14 @@ import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import static io.ledgerwatch.cli.stores.OrdinaryLogin.PRIMARY;
-import static io.ledgerwatch.cli.stores.OrdinaryLogin.REPLICA;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 /** The adapter {@code sql}, call by call, on real servers. */
 @ParameterizedClass
 @ValueSource(strings = {"postgresql", "mariadb"})
 class JournalStoreIT {
   private static final long HEARTBEAT = Keys.of(Keys.MARKERS, 0);
-  private static final StoreAdapter.Needs NEEDS = new StoreAdapter.Needs(3, 1, Duration.ZERO, Duration.ZERO);
+  private static final StoreAdapter.Needs NEEDS =
+      new StoreAdapter.Needs(3, 1, Duration.ZERO, Duration.ZERO);
   private static final KeyRange ACCOUNTS = KeyRange.table(Keys.ACCOUNTS);
 
   @TempDir static Path folders;
@@ -138,18 +140,22 @@ class JournalStoreIT {
   void aTransferThatTimesOutOnItsSecondLegIsRefusedAndItsFirstLegNeverCommits() throws Exception {
     open(Style.RELATIVE);
     try (Connection unused = lockAccount(1)) {
-      assertThat(store.commit(transaction("0:100:90", "1:100:110")).join().status(0)).isEqualTo(Commits.Status.REFUSED);
+      assertThat(store.commit(transaction("0:100:90", "1:100:110")).join().status(0))
+          .isEqualTo(Commits.Status.REFUSED);
     }
     commit("2:100:101");
-    assertThat(servers.sql(PRIMARY, "SELECT balance FROM ledgerwatch.account ORDER BY id")).containsExactly("100", "100", "101");
+    assertThat(servers.sql(PRIMARY, "SELECT balance FROM ledgerwatch.account ORDER BY id"))
+        .containsExactly("100", "100", "101");
   }
 
   @Test
   void aTransferWhoseSecondConditionFailsLeavesNothingForTheNextOneToCommit() throws Exception {
     open(Style.CONDITIONAL);
-    assertThat(store.commit(transaction("0:100:90", "1:55:65")).join().status(0)).isEqualTo(Commits.Status.REFUSED);
+    assertThat(store.commit(transaction("0:100:90", "1:55:65")).join().status(0))
+        .isEqualTo(Commits.Status.REFUSED);
     commit("2:100:101");
-    assertThat(servers.sql(PRIMARY, "SELECT balance FROM ledgerwatch.account ORDER BY id")).containsExactly("100", "100", "101");
+    assertThat(servers.sql(PRIMARY, "SELECT balance FROM ledgerwatch.account ORDER BY id"))
+        .containsExactly("100", "100", "101");
   }
 
   @Test
@@ -161,7 +167,8 @@ class JournalStoreIT {
     }
     store.pins().orElseThrow().pin(Pins.AUDIT, 5, Duration.ofMinutes(1)).join();
     assertThat(servers.sql(PRIMARY, "SELECT id FROM ledgerwatch.journal")).isEmpty();
-    assertThat(servers.sql(PRIMARY, "SELECT id FROM ledgerwatch.cut ORDER BY id")).containsExactly("5", "7", "9");
+    assertThat(servers.sql(PRIMARY, "SELECT id FROM ledgerwatch.cut ORDER BY id"))
+        .containsExactly("5", "7", "9");
     assertThat(changes("primary", 5, 9)).containsExactly("6 0:98:97", "8 0:97:96");
     assertFails(1, 9, StoreException.Kind.COLLECTED);
     assertFails(5, 10, StoreException.Kind.NOT_YET);
@@ -171,21 +178,38 @@ class JournalStoreIT {
 
   @Test
   void aDialectIsRefusedWithAllOfItsMistakesAndLeavesNoTable() throws Exception {
-    String careless = dialectWith("begin_snapshot = SET TRANSACTION ISOLATION LEVEL READ COMMITTED\nlock_account = SELECT nonsense FROM {account} WHERE id = ?");
-    assertThatThrownBy(() -> open(Style.CONDITIONAL, careless)).hasMessageContainingAll("begin_snapshot", "nonsense");
-    assertThat(servers.sql(PRIMARY, "SELECT 1 FROM information_schema.tables WHERE table_schema = 'ledgerwatch'")).isEmpty();
+    String careless =
+        dialectWith(
+            "begin_snapshot = SET TRANSACTION ISOLATION LEVEL READ COMMITTED\nlock_account = SELECT nonsense FROM {account} WHERE id = ?");
+    assertThatThrownBy(() -> open(Style.CONDITIONAL, careless))
+        .hasMessageContainingAll("begin_snapshot", "nonsense");
+    assertThat(
+            servers.sql(
+                PRIMARY,
+                "SELECT 1 FROM information_schema.tables WHERE table_schema = 'ledgerwatch'"))
+        .isEmpty();
   }
 
   @Test
   void tablesThatARunHoldsOrThatSomeoneElseMadeAreRefusedAndKept() throws Exception {
     open(Style.CONDITIONAL);
     StoreSettings settings = servers.settings(Style.CONDITIONAL, dialect);
-    assertThatThrownBy(() -> servers.adapter.claim(settings, NEEDS)).hasMessageContaining("another run holds");
-    servers.sql(PRIMARY, "ALTER TABLE ledgerwatch.ledgerwatch_owner RENAME TO " + (dialect.equals("mariadb") ? "ledgerwatch." : "") + "other");
-    assertThatThrownBy(() -> servers.adapter.claim(settings, NEEDS)).hasMessageContaining("ledgerwatch.account is there already");
+    assertThatThrownBy(() -> servers.adapter.claim(settings, NEEDS))
+        .hasMessageContaining("another run holds");
+    servers.sql(
+        PRIMARY,
+        "ALTER TABLE ledgerwatch.ledgerwatch_owner RENAME TO "
+            + (dialect.equals("mariadb") ? "ledgerwatch." : "")
+            + "other");
+    assertThatThrownBy(() -> servers.adapter.claim(settings, NEEDS))
+        .hasMessageContaining("ledgerwatch.account is there already");
     servers.adapter.remove(settings);
     assertThat(servers.number(PRIMARY, "SELECT count(*) FROM ledgerwatch.account")).isEqualTo(3);
-    servers.sql(PRIMARY, "ALTER TABLE ledgerwatch.other RENAME TO " + (dialect.equals("mariadb") ? "ledgerwatch." : "") + "ledgerwatch_owner");
+    servers.sql(
+        PRIMARY,
+        "ALTER TABLE ledgerwatch.other RENAME TO "
+            + (dialect.equals("mariadb") ? "ledgerwatch." : "")
+            + "ledgerwatch_owner");
   }
 
   private void open(Style style) {
@@ -200,13 +224,15 @@ class JournalStoreIT {
   }
 
   private String dialectWith(String lines) throws IOException {
-    return Files.writeString(dir.resolve("own.properties"), "extends = " + dialect + "\n" + lines).toString();
+    return Files.writeString(dir.resolve("own.properties"), "extends = " + dialect + "\n" + lines)
+        .toString();
   }
 
   private static Connection lockAccount(long id) throws SQLException {
     Connection connection = servers.connect(PRIMARY);
     connection.setAutoCommit(false);
-    OrdinaryLogin.sql(connection, "SELECT 1 FROM ledgerwatch.account WHERE id = " + id + " FOR UPDATE");
+    OrdinaryLogin.sql(
+        connection, "SELECT 1 FROM ledgerwatch.account WHERE id = " + id + " FOR UPDATE");
     return connection;
   }
 
@@ -229,7 +255,8 @@ class JournalStoreIT {
   }
 
   private void commit(String... writes) {
-    assertThat(store.commit(transaction(writes)).join().status(0)).isEqualTo(Commits.Status.COMMITTED);
+    assertThat(store.commit(transaction(writes)).join().status(0))
+        .isEqualTo(Commits.Status.COMMITTED);
   }
 
   private void heartbeat() {
@@ -242,20 +269,38 @@ class JournalStoreIT {
 
   private static List<String> accounts(Snapshots.Snapshot snapshot) {
     List<String> rows = new ArrayList<>();
-    snapshot.scan(ACCOUNTS, page -> IntStream.range(0, page.size()).forEach(i -> rows.add(page.keys().get(i) + ":" + text(page.values(), i)))).join();
+    snapshot
+        .scan(
+            ACCOUNTS,
+            page ->
+                IntStream.range(0, page.size())
+                    .forEach(i -> rows.add(page.keys().get(i) + ":" + text(page.values(), i))))
+        .join();
     return rows;
   }
 
   private List<String> changes(String copy, long after, long through) {
     List<String> lines = new ArrayList<>();
     Consumer<Changes> list =
-        page -> IntStream.range(0, page.size()).forEach(i -> lines.add("%d %d:%s:%s".formatted(page.versions().get(i), page.keys().get(i), text(page.before(), i), text(page.after(), i))));
+        page ->
+            IntStream.range(0, page.size())
+                .forEach(
+                    i ->
+                        lines.add(
+                            "%d %d:%s:%s"
+                                .formatted(
+                                    page.versions().get(i),
+                                    page.keys().get(i),
+                                    text(page.before(), i),
+                                    text(page.after(), i))));
     store.history().orElseThrow().changes(copy, ACCOUNTS, after, through, list).join();
     return lines;
   }
 
   private void assertFails(long after, long through, StoreException.Kind kind) {
-    assertThatThrownBy(() -> changes("primary", after, through)).extracting(failure -> StoreException.of(failure).kind()).isEqualTo(kind);
+    assertThatThrownBy(() -> changes("primary", after, through))
+        .extracting(failure -> StoreException.of(failure).kind())
+        .isEqualTo(kind);
   }
 
   private static String text(Values values, int i) {

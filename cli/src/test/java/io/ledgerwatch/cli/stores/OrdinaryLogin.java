@@ -1,5 +1,7 @@
 package io.ledgerwatch.cli.stores;
 
+import static org.awaitility.Awaitility.await;
+
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
@@ -18,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.ServiceLoader;
-import static org.awaitility.Awaitility.await;
 
 /**
  * A PostgreSQL or MariaDB primary with an asynchronous replica, and a login that may only make the
@@ -29,7 +30,9 @@ final class OrdinaryLogin {
   static final int REPLICA = 1;
   private static final String USER = "ordinary";
 
-  final StoreAdapter adapter = new AdapterLoader(List.of(Program.ROOT.resolve("cli/target/lib/adapters/sql.jar"))).adapter("sql");
+  final StoreAdapter adapter =
+      new AdapterLoader(List.of(Program.ROOT.resolve("cli/target/lib/adapters/sql.jar")))
+          .adapter("sql");
   final String dialect;
 
   private final Path dir;
@@ -60,11 +63,17 @@ final class OrdinaryLogin {
       password = mariaServers.password;
       endpoints = mariaServers.endpoints();
       sql(PRIMARY, "CREATE USER %s@'127.0.0.1' IDENTIFIED BY '%s'".formatted(USER, password));
-      sql(PRIMARY, "GRANT SELECT, INSERT, UPDATE, DELETE, CREATE, DROP ON ledgerwatch.* TO " + USER + "@'127.0.0.1'");
+      sql(
+          PRIMARY,
+          "GRANT SELECT, INSERT, UPDATE, DELETE, CREATE, DROP ON ledgerwatch.* TO "
+              + USER
+              + "@'127.0.0.1'");
     }
     Files.writeString(dir.resolve("user"), USER);
     Files.writeString(dir.resolve("password"), password);
-    await().atMost(Duration.ofMinutes(1)).until(() -> adapter.members(settings(Style.CONDITIONAL, dialect)).size() == 2);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> adapter.members(settings(Style.CONDITIONAL, dialect)).size() == 2);
   }
 
   void stop() throws Exception {
@@ -85,7 +94,14 @@ final class OrdinaryLogin {
   }
 
   StoreSettings settings(Style style, String dialectOrFile) {
-    Map<String, String> options = Map.of("dialect", dialectOrFile, "user_file", dir + "/user", "password_file", dir + "/password");
+    Map<String, String> options =
+        Map.of(
+            "dialect",
+            dialectOrFile,
+            "user_file",
+            dir + "/user",
+            "password_file",
+            dir + "/password");
     return new StoreSettings(endpoints, "ledgerwatch/", false, options, Map.of(), style);
   }
 
@@ -93,7 +109,9 @@ final class OrdinaryLogin {
     if (postgres) {
       sql(REPLICA, "ALTER SYSTEM SET primary_conninfo = ''");
       sql(REPLICA, "SELECT pg_reload_conf()");
-      await().atMost(Duration.ofMinutes(1)).until(() -> sql(REPLICA, "SELECT pid FROM pg_stat_wal_receiver").isEmpty());
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> sql(REPLICA, "SELECT pid FROM pg_stat_wal_receiver").isEmpty());
     } else {
       sql(REPLICA, "STOP REPLICA");
     }
@@ -110,7 +128,10 @@ final class OrdinaryLogin {
   }
 
   boolean someoneWaitsForALock() throws SQLException {
-    String waiting = postgres ? "SELECT 1 FROM pg_locks WHERE NOT granted" : "SHOW GLOBAL STATUS WHERE variable_name = 'Innodb_row_lock_current_waits' AND value > 0";
+    String waiting =
+        postgres
+            ? "SELECT 1 FROM pg_locks WHERE NOT granted"
+            : "SHOW GLOBAL STATUS WHERE variable_name = 'Innodb_row_lock_current_waits' AND value > 0";
     return !sql(PRIMARY, waiting).isEmpty();
   }
 
@@ -138,7 +159,9 @@ final class OrdinaryLogin {
   }
 
   Connection connect(int server) throws SQLException {
-    String url = (postgres ? "jdbc:postgresql://%s/postgres" : "jdbc:mariadb://%s/").formatted(endpoints.get(server));
+    String url =
+        (postgres ? "jdbc:postgresql://%s/postgres" : "jdbc:mariadb://%s/")
+            .formatted(endpoints.get(server));
     Properties login = new Properties();
     login.putAll(Map.of("user", postgres ? "postgres" : Visitor.USER, "password", password));
     for (Driver driver : ServiceLoader.load(Driver.class, adapter.getClass().getClassLoader())) {
