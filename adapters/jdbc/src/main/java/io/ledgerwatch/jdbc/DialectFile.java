@@ -103,9 +103,13 @@ public final class DialectFile {
     return split(key, ";");
   }
 
-  /** Whether a failure has one of the SQLSTATEs of a key, which commas separate. */
+  /**
+   * Whether a failure has one of the SQLSTATEs or vendor's codes of a key, which commas separate.
+   */
   boolean lists(String key, SQLException failure) {
-    return split(key, ",").contains(String.valueOf(failure.getSQLState()));
+    List<String> codes = split(key, ",");
+    return codes.contains(String.valueOf(failure.getSQLState()))
+        || codes.contains(Integer.toString(failure.getErrorCode()));
   }
 
   /** What the driver is given with each connection, besides the login. */

@@ -33,10 +33,6 @@ final class JdbcCluster implements AutoCloseable {
   JdbcCluster(StoreSettings settings, JournalAdapter.Access access) {
     tables = new JournalTables(access.dialect(), settings.prefix());
     options = JournalOptions.of(access.options());
-    if (!settings.endpoints().containsAll(options.balanced())) {
-      throw new IllegalArgumentException(
-          "store.options." + JournalOptions.BALANCED + " may name only some of store.endpoints");
-    }
     servers =
         settings.endpoints().stream()
             .map(

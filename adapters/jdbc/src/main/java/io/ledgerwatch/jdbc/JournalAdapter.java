@@ -37,7 +37,12 @@ public abstract class JournalAdapter implements StoreAdapter {
 
   @Override
   public void validate(StoreSettings settings, Needs needs) {
-    cluster(settings).close();
+    try (JdbcCluster cluster = cluster(settings)) {
+      if (!settings.endpoints().containsAll(cluster.options().balanced())) {
+        throw new IllegalArgumentException(
+            "store.options." + JournalOptions.BALANCED + " may name only some of store.endpoints");
+      }
+    }
   }
 
   @Override
@@ -53,6 +58,16 @@ public abstract class JournalAdapter implements StoreAdapter {
       return OptionalInt.of(cluster.servers().indexOf(cluster.writer()));
     } catch (StoreException none) {
       return OptionalInt.empty();
+    }
+  }
+
+  /** A term is the better name, as a dialect's identity may change with every restart. */
+  @Override
+  public Optional<String> leadingServer(StoreSettings settings) {
+    try (JdbcCluster cluster = cluster(settings)) {
+      JdbcServer writer = cluster.writer();
+      String key = cluster.tables().dialect().text("term").isEmpty() ? "identity" : "term";
+      return Optional.of(writer.call(JdbcServer.QUICK, connection -> writer.ask(connection, key)));
     }
   }
 

@@ -11,8 +11,11 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -112,37 +115,58 @@ class JournalRunsIT {
             "pass.min_load=0")
         .expect(1);
     JsonNode finding = visitor.report().at("/violations/0");
-    long amount = finding.at("/transfers/0/amount").asLong();
     long named = finding.get("first_bad_commit").asLong();
     assertThat(finding.get("kind").asString()).isEqualTo("wrong-amount");
-    NavigableMap<Long, List<Long>> moves = moves(PRIMARY);
-    assertThat(moves.get(named).stream().sorted()).isNotEqualTo(List.of(-amount, amount));
-    assertThat(moves.headMap(named).values())
-        .allMatch(legs -> legs.stream().mapToLong(Long::longValue).sum() == 0);
+    NavigableMap<Long, String> lines = lines(PRIMARY);
+    assertThat(moves(lines.get(named)))
+        .containsOnlyKeys(legs(finding).keySet())
+        .isNotEqualTo(legs(finding));
+    assertThat(lines.headMap(named).values())
+        .allMatch(line -> moves(line).values().stream().mapToLong(Long::longValue).sum() == 0);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"postgresql", "mariadb"})
-  void anAsynchronousFailoverIsBlamedOnACommitThatOnlyTheOldPrimaryHas(String dialect)
+  void anAsynchronousFailoverIsBlamedOnTheFirstTransferThatOnlyTheOldPrimaryHas(String dialect)
       throws Exception {
     start(dialect, "sql");
     try (Program run = visitor.loadedRun(chosen)) {
-      servers.stopReplicating();
-      long stopped = servers.number(PRIMARY, NEWEST);
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .until(() -> servers.number(PRIMARY, NEWEST) > stopped + 50);
-      long kept = servers.number(REPLICA, NEWEST);
-      servers.promoteReplica();
+      leaveTheReplicaBehind();
+      long lastShared = servers.number(REPLICA, NEWEST);
+      List<String> survivors = servers.sql(REPLICA, "SELECT body FROM ledgerwatch.journal");
+      servers.failOver();
       run.expect(1);
+      Map.Entry<Long, String> firstLost =
+          lines(PRIMARY).tailMap(lastShared, false).entrySet().stream()
+              .filter(
+                  line -> !survivors.contains(line.getValue()) && !moves(line.getValue()).isEmpty())
+              .findFirst()
+              .orElseThrow();
       JsonNode finding = visitor.report().at("/violations/0");
       assertThat(finding.get("kind").asString()).as(run.output()).isEqualTo("lost-history");
-      assertThat(finding.get("bad_at").asLong())
-          .as(run.output())
-          .isGreaterThan(kept)
-          .isLessThanOrEqualTo(servers.number(PRIMARY, NEWEST));
-      assertThat(finding.at("/lost/transfers").asLong()).isPositive();
+      assertThat(legs(finding)).as(run.output() + firstLost).isEqualTo(moves(firstLost.getValue()));
     }
+  }
+
+  @Test
+  void aFormerPrimaryThatGoesOnTakingWritesIsASplitBrain() throws Exception {
+    start("postgresql", "sql");
+    try (Program run = visitor.loadedRun(chosen)) {
+      leaveTheReplicaBehind();
+      servers.sql(REPLICA, "SELECT pg_promote()");
+      run.expect(1);
+      JsonNode finding = visitor.report().at("/violations/0");
+      assertThat(finding.get("kind").asString()).as(run.output()).isEqualTo("split-brain");
+      assertThat(Run.texts(finding.get("copies"))).containsExactly("primary");
+    }
+  }
+
+  private void leaveTheReplicaBehind() throws SQLException {
+    servers.stopReplicating();
+    long stopped = servers.number(PRIMARY, NEWEST);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> servers.number(PRIMARY, NEWEST) > stopped + 100);
   }
 
   private void start(String dialect, String kind) throws Exception {
@@ -152,23 +176,33 @@ class JournalRunsIT {
     chosen = "store.options.dialect=" + dialect;
   }
 
-  /** For each position that a server's table of cuts still has, how far each balance moved. */
-  private NavigableMap<Long, List<Long>> moves(int server) throws SQLException {
-    NavigableMap<Long, List<Long>> moves = new TreeMap<>();
+  /** The lines that a server's table of cuts still has, by their positions. */
+  private NavigableMap<Long, String> lines(int server) throws SQLException {
+    NavigableMap<Long, String> lines = new TreeMap<>();
     for (String cut :
         servers.sql(server, "SELECT concat(previous_id, ' ', body) FROM ledgerwatch.cut")) {
       String[] words = cut.split("\\s", -1);
-      for (int line = 1; line < words.length; line++) {
-        moves.put(
-            Long.parseLong(words[0]) + line,
-            Stream.of(words[line].split(";", -1))
-                .map(row -> row.split(",", -1))
-                .filter(
-                    row -> row.length == 3 && Keys.table(Long.parseLong(row[0])) == Keys.ACCOUNTS)
-                .map(row -> Long.parseLong(row[2]) - Long.parseLong(row[1]))
-                .toList());
-      }
+      IntStream.range(1, words.length)
+          .forEach(line -> lines.put(Long.parseLong(words[0]) + line, words[line]));
     }
-    return moves;
+    return lines;
+  }
+
+  /** How far each account of a line moved. */
+  private static Map<Long, Long> moves(String line) {
+    return Stream.of(line.split(";", -1))
+        .map(row -> row.split(",", -1))
+        .filter(row -> row.length == 3 && Keys.table(Long.parseLong(row[0])) == Keys.ACCOUNTS)
+        .collect(
+            Collectors.toMap(
+                row -> Long.parseLong(row[0]),
+                row -> Long.parseLong(row[2]) - Long.parseLong(row[1])));
+  }
+
+  /** How far the transfer that a finding names should have moved its accounts. */
+  private static Map<Long, Long> legs(JsonNode finding) {
+    JsonNode transfer = finding.at("/transfers/0");
+    long amount = transfer.get("amount").asLong();
+    return Map.of(transfer.get("from").asLong(), -amount, transfer.get("to").asLong(), amount);
   }
 }

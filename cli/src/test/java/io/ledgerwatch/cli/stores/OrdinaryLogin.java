@@ -117,10 +117,10 @@ final class OrdinaryLogin {
     }
   }
 
-  /** The old primary stays up, so that it can be asked what was lost. */
-  void promoteReplica() throws SQLException {
+  /** The old primary then answers as a reader, so it can be asked what was lost. */
+  void failOver() throws Exception {
     if (postgres) {
-      sql(REPLICA, "SELECT pg_promote()");
+      postgresServers.failOver();
     } else {
       sql(PRIMARY, "SET GLOBAL read_only = ON");
       sql(REPLICA, "SET GLOBAL read_only = OFF");

@@ -132,6 +132,15 @@ final class SharedPostgres {
     }
   }
 
+  /** The primary crashes, and returns as a standby that cannot follow the promoted one. */
+  void failOver() throws Exception {
+    int old = primary;
+    tool("pg_ctl", "stop", "-mimmediate", "-D", data(old));
+    primary = 1 - old;
+    sql(primary, "SELECT pg_promote()");
+    startStandby(old);
+  }
+
   /** As Patroni does it. */
   void copyToStandby(String slot) throws Exception {
     int standby = 1 - primary;
