@@ -17,7 +17,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** An adapter whose history is a {@link Journal}. A subclass says how its database is reached. */
+/**
+ * An adapter whose history is a {@link JournalHistory}. A subclass says how its database is
+ * reached.
+ */
 public abstract class JournalAdapter implements StoreAdapter {
   /**
    * How to reach a plan's database.

@@ -132,7 +132,7 @@ final class JournalSnapshot implements Snapshots.Snapshot {
       super.beginSnapshot(connection);
       atCut = !server.isWritable(connection);
       if (atCut) {
-        uncut = new Journal(this).uncut(connection);
+        uncut = new JournalHistory(this).uncut(connection);
       }
     }
   }

@@ -34,7 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** A SQL database whose history is a {@link Journal}. Each endpoint is one copy. */
+/** A SQL database whose history is a {@link JournalHistory}. Each endpoint is one copy. */
 final class JournalStore implements Store, Pins {
   /**
    * It has no old reads. The audit makes them from snapshots, and so knows when each was really
@@ -44,7 +44,7 @@ final class JournalStore implements Store, Pins {
 
   private final JdbcCluster cluster;
   private final JournalTables tables;
-  private final Journal journal;
+  private final JournalHistory journal;
   private final JournalWriter writer;
   private final Map<String, Copy> copies = new LinkedHashMap<>();
   private final Pool latestReads = new Pool("read-latest", 4, JdbcServer.QUICK);
@@ -56,7 +56,7 @@ final class JournalStore implements Store, Pins {
   JournalStore(JdbcCluster cluster, Style style) {
     this.cluster = cluster;
     tables = cluster.tables();
-    journal = new Journal(tables);
+    journal = new JournalHistory(tables);
     writer = new JournalWriter(cluster, style);
     for (JdbcServer server : cluster.servers()) {
       String name = BlockingStore.copyName(copies.size());

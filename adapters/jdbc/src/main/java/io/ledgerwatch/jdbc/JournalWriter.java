@@ -31,7 +31,7 @@ final class JournalWriter implements AutoCloseable {
   private static final int FILL_ROWS = 2_000;
 
   private final JdbcCluster cluster;
-  private final Journal journal;
+  private final JournalHistory journal;
   private final RowWrites writes;
   private final Pool transfers;
 
@@ -42,7 +42,7 @@ final class JournalWriter implements AutoCloseable {
 
   JournalWriter(JdbcCluster cluster, Style style) {
     this.cluster = cluster;
-    journal = new Journal(cluster.tables());
+    journal = new JournalHistory(cluster.tables());
     writes = new RowWrites(cluster.tables(), style);
     transfers = new Pool("commit", cluster.options().inFlight(), COMMIT_WAIT);
   }

@@ -48,7 +48,7 @@ final class TableClaim {
       writer.run(
           JdbcServer.SLOW,
           connection -> {
-            new Journal(tables).begin(connection);
+            new JournalHistory(tables).begin(connection);
             Sql.update(connection, "UPDATE " + owner + " SET body = ?", holder + " ready");
           });
       cluster.servers().forEach(server -> awaitOn(server, holder + " ready"));

@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -132,14 +131,15 @@ class JournalRunsIT {
     start(dialect, "sql");
     try (Program run = visitor.loadedRun(chosen)) {
       leaveTheReplicaBehind();
-      long lastShared = servers.number(REPLICA, NEWEST);
-      List<String> survivors = servers.sql(REPLICA, "SELECT body FROM ledgerwatch.journal");
       servers.failOver();
       run.expect(1);
+      NavigableMap<Long, String> survivors = lines(REPLICA);
       Map.Entry<Long, String> firstLost =
-          lines(PRIMARY).tailMap(lastShared, false).entrySet().stream()
+          lines(PRIMARY).tailMap(survivors.firstKey()).entrySet().stream()
               .filter(
-                  line -> !survivors.contains(line.getValue()) && !moves(line.getValue()).isEmpty())
+                  line ->
+                      !survivors.containsValue(line.getValue())
+                          && !moves(line.getValue()).isEmpty())
               .findFirst()
               .orElseThrow();
       JsonNode finding = visitor.report().at("/violations/0");
@@ -153,7 +153,7 @@ class JournalRunsIT {
     start("postgresql", "sql");
     try (Program run = visitor.loadedRun(chosen)) {
       leaveTheReplicaBehind();
-      servers.sql(REPLICA, "SELECT pg_promote()");
+      servers.sql(REPLICA, "SELECT pg_promote(wait => false)");
       run.expect(1);
       JsonNode finding = visitor.report().at("/violations/0");
       assertThat(finding.get("kind").asString()).as(run.output()).isEqualTo("split-brain");

@@ -137,7 +137,7 @@ final class SharedPostgres {
     int old = primary;
     tool("pg_ctl", "stop", "-mimmediate", "-D", data(old));
     primary = 1 - old;
-    sql(primary, "SELECT pg_promote()");
+    tool("pg_ctl", "promote", "-D", data(primary));
     startStandby(old);
   }
 

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * through {@code id}. The cut commits with the heartbeat, so neither a failover nor an unknown
  * outcome can separate the two, and the lock on the heartbeat's row keeps cuts in single file.
  */
-record Journal(JournalTables tables) {
+record JournalHistory(JournalTables tables) {
   private static final int COMMITS_PER_CUT_ROW = 256;
   private static final int COMMITS_PER_QUERY = 16_384;
 
