@@ -2,20 +2,24 @@ package io.ledgerwatch.harness.lead;
 
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.harness.log.LedgerKeeper.LogStatus;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
- * The run's counts, as a leader knows them. A log group that has been out of reach since it took
- * over is in no status, so it stands at what the last leader's counts leave for it.
+ * The run's counts, as a leader knows them. They are never above the true ones. The log groups that
+ * this leader has not yet seen whole stand at what the last leader's counts leave for them.
+ *
+ * <p>A part of a group is not added to that share. The part grows as more of the group is read, and
+ * the share holds those transfers already.
  */
 final class LogCounts {
-  private final Set<String> heard = new HashSet<>();
-  private Counts unheard = Counts.ZERO;
+  private final Map<Integer, Counts> groups = new HashMap<>();
+  private Counts unseen;
   private Counts counts;
 
   LogCounts(Counts inherited) {
     counts = inherited;
+    unseen = inherited;
   }
 
   Counts counts() {
@@ -23,14 +27,18 @@ final class LogCounts {
   }
 
   void take(LogStatus status) {
-    Counts seen = status.counts();
-    boolean newlyHeard = heard.addAll(status.answered());
+    boolean hasNewGroup = !groups.keySet().containsAll(status.wholeGroups().keySet());
+    groups.putAll(status.wholeGroups());
+    Counts seen = groups.values().stream().reduce(Counts.ZERO, Counts::plus);
     if (status.whole()) {
-      unheard = Counts.ZERO;
-    } else if (newlyHeard || seen.plus(unheard).recorded() < counts.recorded()) {
-      unheard = seen.recorded() < counts.recorded() ? beyond(seen) : Counts.ZERO;
+      unseen = Counts.ZERO;
+    } else if (hasNewGroup) {
+      unseen = seen.recorded() < counts.recorded() ? beyond(seen) : Counts.ZERO;
     }
-    counts = seen.plus(unheard);
+    counts = seen.plus(unseen);
+    if (counts.recorded() < status.counts().recorded()) {
+      counts = status.counts();
+    }
   }
 
   private Counts beyond(Counts seen) {

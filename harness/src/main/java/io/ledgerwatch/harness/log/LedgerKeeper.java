@@ -44,6 +44,7 @@ public interface LedgerKeeper extends Ledger {
    *
    * @param whole whether every stream is counted, from enough nodes that have caught up
    * @param counts since the run began, trimmed records included
+   * @param wholeGroups by number, the counts of each group of which every stream is counted
    * @param unanswered how many transfers were settled with no reply on record
    * @param fenced the same, with those whose reply was handed in after the settlement
    * @param ends how many intents each stream has
@@ -55,6 +56,7 @@ public interface LedgerKeeper extends Ledger {
   record LogStatus(
       boolean whole,
       Counts counts,
+      Map<Integer, Counts> wholeGroups,
       int openStreams,
       long unanswered,
       long fenced,
@@ -65,6 +67,16 @@ public interface LedgerKeeper extends Ledger {
       List<Dispute> disputes) {
     public static final LogStatus NONE =
         new LogStatus(
-            false, Counts.ZERO, 0, 0, 0, Map.of(), List.of(), Set.of(), List.of(), List.of());
+            false,
+            Counts.ZERO,
+            Map.of(),
+            0,
+            0,
+            0,
+            Map.of(),
+            List.of(),
+            Set.of(),
+            List.of(),
+            List.of());
   }
 }

@@ -213,7 +213,8 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
   @Override
   public CompletableFuture<LogStatus> status() {
     return CompletableFuture.completedFuture(
-        new LogStatus(whole, counts, openStreams, 0, 0, ends, unheard, answered, losses, disputes));
+        new LogStatus(
+            whole, counts, Map.of(), openStreams, 0, 0, ends, unheard, answered, losses, disputes));
   }
 
   @Override

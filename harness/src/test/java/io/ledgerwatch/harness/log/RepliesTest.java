@@ -52,6 +52,7 @@ class RepliesTest {
             new LedgerKeeper.LogStatus(
                 true,
                 new Counts(4, 0, 0, 0),
+                Map.of(),
                 0,
                 0,
                 0,

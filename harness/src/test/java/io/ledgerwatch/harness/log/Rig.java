@@ -173,6 +173,7 @@ final class Rig {
     return new LedgerKeeper.LogStatus(
         all.whole(),
         all.counts(),
+        Map.of(),
         all.openStreams(),
         all.unanswered(),
         all.unanswered(),
@@ -193,6 +194,7 @@ final class Rig {
     return new LedgerKeeper.LogStatus(
         true,
         counts,
+        Map.of(),
         0,
         counts.wereUnknown(),
         counts.wereUnknown(),

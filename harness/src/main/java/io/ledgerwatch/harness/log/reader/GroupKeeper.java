@@ -39,6 +39,7 @@ final class GroupKeeper {
 
   boolean begunEmpty;
 
+  private final int number;
   private final Poll poll;
   private final Lister lister;
   private final Closer closer;
@@ -46,6 +47,7 @@ final class GroupKeeper {
   private Counts lastCounts = Counts.ZERO;
 
   GroupKeeper(RunSpec spec, int number, Network network, Loop loop, Settler settler) {
+    this.number = number;
     poll = new Poll(network, loop);
     lister = new Lister(spec, number, poll);
     outcomes = new OutcomeReader(lister, poll);
@@ -141,6 +143,7 @@ final class GroupKeeper {
     return new LedgerKeeper.LogStatus(
         view.hasEveryStream(),
         lastCounts,
+        view.hasEveryStream() ? Map.of(number, counts) : Map.of(),
         view.openStreams(),
         lastCounts.wereUnknown(),
         lastCounts.wereUnknown() + answeredLate,

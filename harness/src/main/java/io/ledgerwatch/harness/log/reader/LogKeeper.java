@@ -90,11 +90,11 @@ public final class LogKeeper implements LedgerKeeper {
                 new LogStatus(
                     parts.stream().allMatch(LogStatus::whole),
                     parts.stream().map(LogStatus::counts).reduce(Counts.ZERO, Counts::plus),
+                    together(parts, LogStatus::wholeGroups),
                     parts.stream().mapToInt(LogStatus::openStreams).sum(),
                     parts.stream().mapToLong(LogStatus::unanswered).sum(),
                     parts.stream().mapToLong(LogStatus::fenced).sum(),
-                    all(parts, part -> part.ends().entrySet())
-                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+                    together(parts, LogStatus::ends),
                     all(parts, LogStatus::unheard).toList(),
                     all(parts, LogStatus::answered).collect(Collectors.toSet()),
                     Stream.concat(all(parts, LogStatus::losses), begunAgain())
@@ -129,6 +129,12 @@ public final class LogKeeper implements LedgerKeeper {
 
   private static <P, T> Stream<T> all(List<P> parts, Function<P, Collection<T>> items) {
     return parts.stream().map(items).flatMap(Collection::stream);
+  }
+
+  private static <K, V> Map<K, V> together(
+      List<LogStatus> parts, Function<LogStatus, Map<K, V>> entries) {
+    return all(parts, part -> entries.apply(part).entrySet())
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   private <T> CompletableFuture<List<T>> onEachGroup(
