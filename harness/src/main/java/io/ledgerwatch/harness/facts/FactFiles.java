@@ -13,6 +13,8 @@ import io.ledgerwatch.audit.join.SlotSum;
 import io.ledgerwatch.harness.reads.AreaReading;
 import io.ledgerwatch.harness.reads.ReadDoubt;
 import io.ledgerwatch.harness.reads.Reading;
+import io.ledgerwatch.harness.time.Effort;
+import io.ledgerwatch.harness.time.Spans;
 import io.ledgerwatch.wire.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +49,8 @@ public final class FactFiles implements FactKeeper.Shelf {
           .add(CopyCoverage.class, "refusals", Map.of())
           .add(Deeds.class, "applications", List.of())
           .add(DropCounts.class, "refusals", Map.of())
+          .add(Effort.class, "loneTries", Spans.NONE)
+          .add(Effort.class, "markers", Spans.NONE)
           .add(EpochRange.class, "seen", null)
           .add(Shown.class, "lives", Map.of())
           .add(Join.State.class, "slots", SlotSum.ZERO)

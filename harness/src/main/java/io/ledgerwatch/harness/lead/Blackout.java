@@ -8,6 +8,9 @@ import java.time.Duration;
 /**
  * The latest long time in which this node kept trying to write to the store, and nothing committed.
  * It dates an outage that no worker was there to see, also one from before this node led.
+ *
+ * <p>It also keeps the latest stretch with no such time. That shows that another node, which blames
+ * the store for a part of the stretch, was only cut off.
  */
 final class Blackout {
   /** Tries that are further apart do not vouch for the time between them. */
@@ -24,6 +27,9 @@ final class Blackout {
   private long lastTry;
   private long from;
   private long to;
+  private boolean wasServed;
+  private long servedFrom;
+  private long servedTo;
 
   Blackout(long leastNanos) {
     this.leastNanos = leastNanos;
@@ -48,12 +54,21 @@ final class Blackout {
     }
   }
 
-  void committed(long now) {
+  void committed(long sentAt, long now) {
     tried(now);
     trying = false;
+    if (!wasServed || now - servedTo >= leastNanos) {
+      servedFrom = now;
+      servedTo = now;
+    }
+    wasServed = true;
+    servedTo = sentAt - servedTo > 0 ? sentAt : servedTo;
   }
 
   Effort by(RunTime time) {
-    return from == to ? Effort.NONE : Effort.tried(time.at(from), time.at(to));
+    Effort waited = from == to ? Effort.NONE : Effort.triedAlone(time.at(from), time.at(to));
+    return servedFrom == servedTo
+        ? waited
+        : waited.plus(Effort.marked(time.at(servedFrom), time.at(servedTo)));
   }
 }

@@ -304,7 +304,7 @@ public final class Heartbeats {
                   && (answer.status(0) == Commits.Status.COMMITTED
                       || answer.status(0) == Commits.Status.COMMITTED_BY);
           if (committed) {
-            blackout.committed(loop.nanoTime());
+            blackout.committed(startedAt, loop.nanoTime());
           }
           if (committed && (!reached || startedAt >= reachedAt)) {
             noteReach(key, startedAt);

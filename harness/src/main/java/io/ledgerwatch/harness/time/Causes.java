@@ -19,7 +19,7 @@ final class Causes {
   static List<Outage> of(Gap gap, Effort effort, long now, boolean withheld) {
     List<Outage> outages = new ArrayList<>();
     long from = gap.from();
-    for (Gap untried : gap.parts(effort.tries().gapsUntil(now), 1)) {
+    for (Gap untried : gap.parts(effort.waitsForTheStore().gapsUntil(now), 1)) {
       boolean isLast = gap.to() - untried.to() < EDGE_MILLIS;
       boolean atAnEdge = isLast || untried.from() - gap.from() < EDGE_MILLIS;
       if (untried.millis() < (atAnEdge ? EDGE_MILLIS : UNTRIED_MILLIS)) {

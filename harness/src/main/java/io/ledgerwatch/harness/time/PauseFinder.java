@@ -100,7 +100,7 @@ public final class PauseFinder {
         .forEach(barren::add);
     long accounted = barren.stream().mapToLong(Gap::to).reduce(through, Math::max);
     // Load may end before this is a pause. In less time, word of a commit may only be on its way.
-    Gap lasting = effort.commits().openGap(effort.tries().end());
+    Gap lasting = effort.commits().openGap(effort.waitsForTheStore().end());
     if (lasting.millis() - lasting.waitMillis() >= IDLE_MILLIS + turnsMillis) {
       barren.add(lasting);
     }

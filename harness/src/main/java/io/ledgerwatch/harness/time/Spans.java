@@ -80,6 +80,22 @@ public record Spans(@JsonValue List<Span> all) {
     return from - before.to < LEAST_GAP_MILLIS || from <= before.from;
   }
 
+  /** The parts of these that none of the others covers. Both must be made {@link #throughout}. */
+  Spans without(Spans others) {
+    List<Span> left = new ArrayList<>();
+    for (Span span : all) {
+      long from = span.from;
+      for (Span other : others.all) {
+        if (other.to > from && other.from < span.to) {
+          left.add(new Span(from, other.from));
+          from = other.to;
+        }
+      }
+      left.add(new Span(from, span.to));
+    }
+    return new Spans(left.stream().filter(span -> span.from < span.to).toList());
+  }
+
   public Spans latest(int count) {
     return all.size() <= count
         ? this

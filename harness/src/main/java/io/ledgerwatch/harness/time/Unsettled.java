@@ -18,7 +18,9 @@ public record Unsettled(long settledMillis, long pausedMillis, Effort effort) {
             commits,
             effort.answers().since(from).latest(MOST_SPANS),
             effort.offers().since(from).latest(MOST_SPANS),
-            effort.tries().since(from).latest(MOST_SPANS));
+            effort.tries().since(from).latest(MOST_SPANS),
+            effort.loneTries().since(from).latest(MOST_SPANS),
+            effort.markers().since(from).latest(MOST_SPANS));
   }
 
   public Unsettled plus(Effort more) {

@@ -21,6 +21,9 @@ final class WorkerHealth {
 
   private static final long ASLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** Between orders that are further apart, this node may have been cut off. */
+  private static final long UNLED_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** Each status repeats so many, since statuses get lost, and so do leaders. */
   private static final int SPANS_TOLD = 8;
 
@@ -33,6 +36,8 @@ final class WorkerHealth {
   private long answeredAt;
   private long awakeAt;
   private long wokeAt;
+  private long orderedSince;
+  private long orderedAt;
   private Effort effort = Effort.NONE;
 
   WorkerHealth(Loop loop) {
@@ -40,11 +45,17 @@ final class WorkerHealth {
     answeredAt = loop.nanoTime() - MAX_SILENCE_NANOS;
     awakeAt = loop.nanoTime();
     wokeAt = awakeAt;
+    orderedAt = awakeAt - UNLED_NANOS;
+    orderedSince = orderedAt;
     time = new RunTime(loop::nanoTime);
   }
 
-  void hearTime(long runMillis) {
+  /** Takes the run's time from an order. Only a leader that reaches the store gives orders. */
+  void ordered(long runMillis) {
     time.hear(runMillis);
+    long now = loop.nanoTime();
+    orderedSince = now - orderedAt > UNLED_NANOS ? now : orderedSince;
+    orderedAt = now;
   }
 
   /** Notes that the workers carry load now. */
@@ -54,8 +65,13 @@ final class WorkerHealth {
 
   /** Notes, at each tick, whether the store is being asked for something that a commit needs. */
   void tick(boolean asking) {
-    if (wait.isTheStores(asking, loop.nanoTime())) {
-      note(Effort.tried(time.at(wait.since()), time.now()));
+    if (!wait.isTheStores(asking, loop.nanoTime())) {
+      return;
+    }
+    note(Effort.triedAlone(time.at(wait.since()), time.now()));
+    long from = wait.since() - orderedSince > 0 ? wait.since() : orderedSince;
+    if (orderedAt - from > 0) {
+      note(Effort.tried(time.at(from), time.at(orderedAt)));
     }
   }
 

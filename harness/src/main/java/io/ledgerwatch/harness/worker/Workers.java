@@ -69,7 +69,7 @@ public final class Workers implements Load {
   @Override
   public void direct(Order order) {
     long now = loop.nanoTime();
-    health.hearTime(order.runMillis());
+    health.ordered(order.runMillis());
     // A run never goes back from its closing, so any other order after a stop is a stale one.
     stopped |= order.mode() == Mode.STOP;
     if (order.mode() == Mode.RUN && !stopped) {

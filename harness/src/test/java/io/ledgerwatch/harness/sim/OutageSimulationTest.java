@@ -70,7 +70,23 @@ class OutageSimulationTest {
     Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.BRIEF));
   }
 
+  @Test
+  void logNodesThatAreCutOffAndLeadThemselvesDoNotBlameTheStore() {
+    Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.LOG_IS_CUT_OFF));
+  }
+
+  @Test
+  void aWorkerThatIsCutOffWhileTheOthersWaitForTheLogDoesNotBlameTheStore() {
+    Schedules.requireAllHold(6, seed -> new Out(seed, Trouble.WORKER_IS_CUT_OFF));
+  }
+
   private enum Trouble {
+    /**
+     * The store is never out, but the log nodes and one auditor are cut off from it and all else.
+     */
+    LOG_IS_CUT_OFF,
+    /** The store is never out, but the log nodes stand still while one worker is cut off. */
+    WORKER_IS_CUT_OFF,
     /** As {@link #ROUNDS_HANG}, but for 600 ms, in which no commit is answered either. */
     BRIEF,
     LOAD_ENDS,
@@ -94,6 +110,7 @@ class OutageSimulationTest {
 
   private static final class Out extends RunSchedule {
     private static final long FROZEN_MILLIS = 6000;
+    private static final long CUT_MILLIS = 10_000;
 
     private final Trouble trouble;
     private boolean out;
@@ -119,6 +136,19 @@ class OutageSimulationTest {
               Specs.nodes(spec).forEach(node -> starve(world.node(node), 1500));
               return;
             }
+            if (trouble == Trouble.LOG_IS_CUT_OFF) {
+              spec.logGroups().forEach(group -> group.forEach(this::cutOff));
+              spec.auditors().stream()
+                  .filter(node -> !node.equals(leader().orElseThrow()))
+                  .limit(1)
+                  .forEach(this::cutOff);
+              return;
+            }
+            if (trouble == Trouble.WORKER_IS_CUT_OFF) {
+              cutOff(spec.workerNodes().get(0));
+              spec.logGroups().forEach(group -> group.forEach(this::freeze));
+              return;
+            }
             out = true;
             String leader = leader().orElseThrow();
             if (!trouble.hangs() && trouble != Trouble.LOAD_ENDS) {
@@ -130,7 +160,7 @@ class OutageSimulationTest {
 
     private long outMillis() {
       return switch (trouble) {
-        case WORKERS_STARVE, ALL_STARVE -> 0;
+        case WORKERS_STARVE, ALL_STARVE, LOG_IS_CUT_OFF, WORKER_IS_CUT_OFF -> 0;
         case BRIEF -> 600;
         case ROUNDS_HANG -> 900;
         case TRICKLE_HANGS -> 2000;
@@ -145,12 +175,21 @@ class OutageSimulationTest {
       }
     }
 
+    private void cutOff(String node) {
+      world.isolate(node, true);
+      after(CUT_MILLIS, () -> world.isolate(node, false));
+    }
+
+    private void freeze(String node) {
+      world.node(node).pause();
+      after(FROZEN_MILLIS, world.node(node)::resume);
+    }
+
     private void strike(String leader) {
       for (String node : Specs.nodes(spec)) {
         boolean works = spec.workerNodes().contains(node);
         if (trouble == Trouble.ALL_FREEZE) {
-          world.node(node).pause();
-          after(FROZEN_MILLIS, world.node(node)::resume);
+          freeze(node);
         } else if (works
             ? trouble == Trouble.WORKERS_DIE_TOO
             : trouble != Trouble.NONE && node.equals(leader)) {

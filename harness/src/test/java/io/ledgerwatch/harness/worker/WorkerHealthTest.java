@@ -20,7 +20,7 @@ class WorkerHealthTest {
 
   @BeforeEach
   void send() {
-    health.hearTime(1000);
+    health.ordered(1000);
     answers.set(0, Commits.Status.COMMITTED, 0);
   }
 

@@ -225,6 +225,7 @@ class WorkersTest {
     assertThat(batches).isZero();
     assertThat(workers.status().effort().offers().all()).isNotEmpty();
     assertThat(workers.status().effort().tries().all()).isEmpty();
+    assertThat(workers.status().effort().loneTries().all()).isEmpty();
   }
 
   @Test
