@@ -25,7 +25,7 @@ public record OwnTotal(@Nullable String copy, Query query) {
         .toList();
   }
 
-  /** It is given one call at a time. */
+  /** It is given one call at a time. The audit's pin does not pass a sum that is under way. */
   public interface Query {
     /** Once {@code unwanted} has completed, a long call should fail soon, and free the server. */
     CompletableFuture<Answer> ask(CompletionStage<?> unwanted);

@@ -288,7 +288,8 @@ public final class Leader {
     if (keeper.facts().phase() == Phase.ENDED || work == null) {
       return;
     }
-    pin.renew(work.audit.progress(), savedTwice);
+    long summedFrom = totals.stream().mapToLong(TotalWatch::readsFrom).min().orElse(Long.MAX_VALUE);
+    pin.renew(work.audit.progress(), savedTwice, summedFrom);
     Progress pinned = pin.pinned();
     if (pinned != null) {
       tools.ledger().trim(pinned.join().floors());

@@ -10,6 +10,7 @@ import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ final class Pin {
   private final Optional<Pins> pins;
   private final FactKeeper keeper;
 
-  /** Progress that this leader has seen, and that may not be on two disks yet. */
+  /** Progress that this leader has seen, from that at which the store was last pinned. */
   private final NavigableMap<Long, Progress> seen = new TreeMap<>();
 
   private @Nullable Progress pinned;
@@ -44,7 +45,7 @@ final class Pin {
     full = used > FULL;
   }
 
-  /** The progress from which history is kept; null before the first. */
+  /** The latest progress that is on two disks; null before the first. */
   @Nullable Progress pinned() {
     return pinned;
   }
@@ -69,20 +70,23 @@ final class Pin {
    * Renews the pin and moves it forward.
    *
    * @param savedTwice the window of the progress on two nodes' disks, where any successor can start
+   * @param summedFrom a window from which the store's own totals that are under way may read. The
+   *     pin waits there, unless the history is getting too large
    */
-  void renew(Progress latest, long savedTwice) {
+  void renew(Progress latest, long savedTwice, long summedFrom) {
     seen.put(latest.window(), latest);
     Map.Entry<Long, Progress> safe = seen.floorEntry(savedTwice);
     if (safe != null) {
       pinned = safe.getValue();
-      seen.headMap(safe.getKey()).clear();
+      Long kept = seen.floorKey(used > ROOMY ? savedTwice : Math.min(savedTwice, summedFrom));
+      seen.headMap(Objects.requireNonNullElse(kept, seen.firstKey())).clear();
     }
     if (renewing || pinned == null || pins.isEmpty()) {
       return;
     }
     renewing = true;
     loop.when(
-        pins.get().pin(Pins.AUDIT, pinned.positions(), LEASE),
+        pins.get().pin(Pins.AUDIT, seen.firstEntry().getValue().positions(), LEASE),
         (share, error) -> {
           renewing = false;
           failure = error == null ? "" : String.valueOf(StoreException.of(error).getMessage());

@@ -20,6 +20,7 @@ import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.OwnSums;
+import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.reads.Refills;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
@@ -74,6 +75,7 @@ final class TotalWatch {
   private final String name;
   private @Nullable CompletableFuture<Void> unwanted;
   private long askedAt;
+  private long verifiedWhenAsked;
   private boolean askedAfterLoad;
   private long longestNanos;
   private int shortInARow;
@@ -120,6 +122,11 @@ final class TotalWatch {
     return longestNanos;
   }
 
+  /** A window that is before the snapshot of the sum under way, if there is one. */
+  long readsFrom() {
+    return unwanted == null ? Long.MAX_VALUE : verifiedWhenAsked;
+  }
+
   /** Gives up the sum that is under way. */
   void stop() {
     if (unwanted != null) {
@@ -159,13 +166,17 @@ final class TotalWatch {
     CompletableFuture<Void> mine = new CompletableFuture<>();
     unwanted = mine;
     askedAt = loop.nanoTime();
+    Progress verified = keeper.facts().progress();
+    verifiedWhenAsked = verified == null ? 0 : verified.window();
     CompletableFuture<Look> before = look();
     loop.when(
         before.thenCompose(known -> total.query().ask(mine)),
         (answer, failure) -> {
           // Of two sums in a row, one may have waited out a fault.
           long took = loop.nanoTime() - askedAt;
-          rest(restNanos(Math.min(took, lastNanos), keeper.judge().setting().bank().accounts()));
+          long accounts = keeper.judge().setting().bank().accounts();
+          // After the load there is nothing to spare the store for, and the close is waiting.
+          rest(afterLoad ? 0 : restNanos(Math.min(took, lastNanos), accounts));
           lastNanos = took;
           if (failure != null) {
             gaveNone(String.valueOf(StoreException.of(failure).getMessage()));

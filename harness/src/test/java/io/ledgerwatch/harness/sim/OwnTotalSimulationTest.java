@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.OwnTotal;
+import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
@@ -20,6 +21,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
@@ -100,6 +103,11 @@ class OwnTotalSimulationTest {
   void aSumThatOutlastsTheLoadIsAwaited() {
     Schedules.requireAllHold(1, seed -> new Slow(seed, 0));
     Schedules.requireAllHold(1, seed -> new Slow(seed, 1));
+  }
+
+  @Test
+  void theStoreKeepsTheVersionOfASumThatIsSlowerThanTheAudit() {
+    Schedules.requireAllHold(2, Schedules.withNoMode(Paged::new));
   }
 
   enum Strike {
@@ -300,6 +308,79 @@ class OwnTotalSimulationTest {
       assertThat(asked)
           .extracting(one -> one.toCompletableFuture().isDone())
           .containsExactly(false, false);
+    }
+  }
+
+  /** A sum is made page by page, and fails if the pin lets its version go meanwhile. */
+  private static final class Paged extends RunSchedule {
+    private long pinned;
+    private int failed;
+
+    Paged(long seed) {
+      super(seed, false);
+      troubled = false;
+      cluster.summing = (copy, answer) -> answer;
+    }
+
+    @Override
+    void plan() {}
+
+    @Override
+    Store connect(SimNode node) {
+      Store store = super.connect(node);
+      OwnTotal.Query quick = store.ownTotals().get(0).query();
+      return new ForwardingStore(store) {
+        @Override
+        public List<OwnTotal> ownTotals() {
+          return List.of(
+              new OwnTotal(
+                  "primary", unwanted -> quick.ask(unwanted).thenCompose(sum -> paged(node, sum))));
+        }
+
+        @Override
+        public Optional<Pins> pins() {
+          return store.pins().map(Paged.this::watched);
+        }
+      };
+    }
+
+    private CompletableFuture<OwnTotal.Answer> paged(SimNode node, OwnTotal.Answer sum) {
+      return Futures.after(node, Duration.ofSeconds(8))
+          .thenApply(
+              due -> {
+                if (pinned > sum.version()) {
+                  failed++;
+                  throw new StoreException(StoreException.Kind.COLLECTED, "collected");
+                }
+                return sum;
+              });
+    }
+
+    private Pins watched(Pins pins) {
+      return new Pins() {
+        @Override
+        public CompletableFuture<Double> pin(String name, long version, Duration lease) {
+          return pins.pin(name, version, lease);
+        }
+
+        @Override
+        public CompletableFuture<Double> pin(String name, Map<String, Long> at, Duration lease) {
+          pinned = Math.max(pinned, at.get("primary"));
+          return pins.pin(name, at, lease);
+        }
+
+        @Override
+        public CompletableFuture<Void> unpin(String name) {
+          return pins.unpin(name);
+        }
+      };
+    }
+
+    @Override
+    void judge(RunState report) {
+      assertThat(failed).isZero();
+      assertThat(pinned).isPositive();
+      requirePass(report);
     }
   }
 
