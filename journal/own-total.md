@@ -29,3 +29,16 @@ The store's CPU-seconds, on three busy cores and before the last change to the r
 | PostgreSQL, 30 s | 1,000,000 | 61.9 | 65.0 |
 
 With today's rest, the reference store used 55.8 in one run of 20 s on 2,000,000 accounts, and 40.5, 46.8 and 50.7 in three without sums. The cost at `"max"` was not measured.
+
+## A sum that is slower than the audit
+
+With 200,000,000 accounts on 300 machines, every sound run ended as `closing-incomplete`. The reference store sums page by page at its newest
+version, and the audit's pin passed that version before the sum had ended. The close then waited out a rest of twenty times the failed sum.
+On one machine it never showed, because the audit was slower than the sum.
+
+| option | outcome |
+|---|---|
+| Give the sum a pin of its own | Not built. Other stores are promised only two names of pins, and each sum would cost two more calls to every node. |
+| Hold the audit's pin while a sum is under way | Chosen. It serves every store. The pin goes on once 60% of the budget for history is used, so a slow sum cannot pause the load. |
+
+After the load a failed sum is asked for again with no long rest. In the simulation a sum of 8 s failed nine times in one run before, and fails no more.

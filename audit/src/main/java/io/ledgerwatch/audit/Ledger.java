@@ -114,6 +114,8 @@ public interface Ledger {
    *     not, the figures are lower bounds, and an earlier transfer may be lost too. The loss of
    *     everything is exact however old; beyond the log's reach, {@code first} then has only the
    *     earliest of each stream. The amount stops at {@link Long#MAX_VALUE}
+   * @param mayEndLater whether later transfers may be lost too, of which no disk has a record. The
+   *     figures are then lower bounds, though the start of an {@code exact} loss is still known
    * @param sentLater for the streams that have lost any, the sequence number from which all were
    *     sent after a lost one had committed
    */
@@ -123,14 +125,20 @@ public interface Ledger {
       List<Transfer> first,
       long highest,
       boolean exact,
+      boolean mayEndLater,
       Map<Long, Long> sentLater) {
     /** One that says nothing of the order of sending. */
     public Loss(long transfers, long amount, List<Transfer> first, long highest, boolean exact) {
-      this(transfers, amount, first, highest, exact, Map.of());
+      this(transfers, amount, first, highest, exact, false, Map.of());
     }
 
     public Loss inexact() {
-      return new Loss(transfers, amount, first, highest, false, sentLater);
+      return new Loss(transfers, amount, first, highest, false, mayEndLater, sentLater);
+    }
+
+    /** The same, with the highest position that a lost transfer had. */
+    public Loss reaching(long position) {
+      return new Loss(transfers, amount, first, position, exact, mayEndLater, Map.of());
     }
   }
 }

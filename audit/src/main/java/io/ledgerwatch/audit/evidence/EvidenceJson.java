@@ -28,6 +28,7 @@ public final class EvidenceJson {
           .add(Exhibit.Dropped.class, "markers", false)
           .add(Exhibit.Lapse.class, "mayMisread", false)
           .add(Exhibit.Loss.class, "mayBeginEarlier", null)
+          .add(Exhibit.Loss.class, "mayEndLater", false)
           .add(Exhibit.Loss.class, "unanswered", Exhibit.NoReply.NONE)
           .add(Exhibit.Placement.class, "aborted", 0L)
           .add(Exhibit.Remains.class, "skipped", List.of())

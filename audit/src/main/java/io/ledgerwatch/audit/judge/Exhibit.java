@@ -673,6 +673,7 @@ public sealed interface Exhibit {
    * @param slots the first transfer's slot on each copy within reach
    * @param mayBeginEarlier whether nothing shows that {@code first} is where the loss begins. Null
    *     if an older release stored it, whose conclusions stand
+   * @param mayEndLater whether transfers of which no disk has a record may be lost as well
    * @param unanswered what is known of transfers with no reply that went with it
    */
   record Loss(
@@ -684,6 +685,7 @@ public sealed interface Exhibit {
       Finding.Lost lost,
       List<Slot> slots,
       @Nullable Boolean mayBeginEarlier,
+      boolean mayEndLater,
       NoReply unanswered)
       implements Exhibit {
     /** One that begins at {@code position}, if it has one. */
@@ -695,7 +697,7 @@ public sealed interface Exhibit {
         long through,
         Finding.Lost lost,
         List<Slot> slots) {
-      this(fork, first, position, after, through, lost, slots, false, NoReply.NONE);
+      this(fork, first, position, after, through, lost, slots, false, false, NoReply.NONE);
     }
 
     /** Whether the loss is known to begin at {@code position}. */
@@ -706,19 +708,46 @@ public sealed interface Exhibit {
     /** The same, with the heartbeats that show it. */
     public Loss with(Fork seen) {
       return new Loss(
-          seen, first, position, after, through, lost, slots, mayBeginEarlier, unanswered);
+          seen,
+          first,
+          position,
+          after,
+          through,
+          lost,
+          slots,
+          mayBeginEarlier,
+          mayEndLater,
+          unanswered);
     }
 
     /** The same, with what more copies show. */
     public Loss seenIn(List<Slot> more) {
       return new Loss(
-          fork, first, position, after, through, lost, more, mayBeginEarlier, unanswered);
+          fork,
+          first,
+          position,
+          after,
+          through,
+          lost,
+          more,
+          mayBeginEarlier,
+          mayEndLater,
+          unanswered);
     }
 
     /** The same, with a later position that has survived. */
     public Loss after(long survived) {
       return new Loss(
-          fork, first, position, survived, through, lost, slots, mayBeginEarlier, unanswered);
+          fork,
+          first,
+          position,
+          survived,
+          through,
+          lost,
+          slots,
+          mayBeginEarlier,
+          mayEndLater,
+          unanswered);
     }
 
     /** The same, with its figures as lower bounds. */
@@ -732,6 +761,7 @@ public sealed interface Exhibit {
           lost.inexact(),
           slots,
           mayBeginEarlier,
+          mayEndLater,
           unanswered);
     }
 

@@ -75,7 +75,7 @@ final class LossRule {
             badAt,
             Stream.concat(Stream.ofNullable(unanswered.first()), Stream.ofNullable(first)).toList(),
             List.of(),
-            unanswered.seen() ? loss.lost().inexact() : loss.lost(),
+            unanswered.seen() || loss.mayEndLater() ? loss.lost().inexact() : loss.lost(),
             (remark.toString().strip() + " " + remark(unanswered)).strip()));
   }
 

@@ -118,7 +118,16 @@ class LossRuleTest {
 
   private static Exhibit unstarted(Transfer first, long position) {
     return new Exhibit.Loss(
-        FORK, first, position, 40, 60, ONE.inexact(), List.of(LACKS), true, Exhibit.NoReply.NONE);
+        FORK,
+        first,
+        position,
+        40,
+        60,
+        ONE.inexact(),
+        List.of(LACKS),
+        true,
+        false,
+        Exhibit.NoReply.NONE);
   }
 
   @Test
@@ -167,8 +176,17 @@ class LossRuleTest {
     assertThat(LossRule.keptAtLeast(loss)).isEqualTo(40);
   }
 
+  @Test
+  void aLossThatMayEndLaterHasItsCommitButOnlyLowerBounds() {
+    Exhibit loss =
+        new Exhibit.Loss(FORK, TOLD, 50, 40, 60, ONE, List.of(LACKS), false, true, NoReply.NONE);
+
+    assertThat(ruling(loss)).isEqualTo("LOST_HISTORY [a] OWN 50 (49,50]");
+    assertThat(only(loss).lost()).isEqualTo(ONE.inexact());
+  }
+
   private static Exhibit beside(NoReply unanswered) {
-    return new Exhibit.Loss(FORK, TOLD, 50, 40, 60, ONE, List.of(LACKS), false, unanswered);
+    return new Exhibit.Loss(FORK, TOLD, 50, 40, 60, ONE, List.of(LACKS), false, false, unanswered);
   }
 
   @Test

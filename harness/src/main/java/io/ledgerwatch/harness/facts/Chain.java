@@ -39,6 +39,8 @@ public record Chain(List<Term> terms) implements Part<Chain> {
    *     builtOn} lacks. Nothing else says which side of a fork came first
    * @param position that of {@code last} or a later one, if the store's reply gave any
    * @param holder the one member that still showed {@code missed} then, if that is known
+   * @param afterAnotherRun whether the first replaced a heartbeat of another run in mid-run. So the
+   *     store was restored from a backup of that run
    */
   public record Term(
       long id,
@@ -46,19 +48,21 @@ public record Chain(List<Term> terms) implements Part<Chain> {
       Heartbeat last,
       @Nullable Heartbeat missed,
       @Nullable Long position,
-      @Nullable Holder holder) {
+      @Nullable Holder holder,
+      boolean afterAnotherRun) {
     public Term through(Heartbeat next) {
-      return new Term(id, builtOn, next, missed, null, holder);
+      return new Term(id, builtOn, next, missed, null, holder, afterAnotherRun);
     }
 
     /** The same, with the version in the reply to its last heartbeat; 0 if that had none. */
     public Term at(long version) {
-      return new Term(id, builtOn, last, missed, version == 0 ? null : version, holder);
+      return new Term(
+          id, builtOn, last, missed, version == 0 ? null : version, holder, afterAnotherRun);
     }
 
     /** The same, with the member that had what it missed. */
     public Term heldBy(Holder member) {
-      return new Term(id, builtOn, last, missed, position, member);
+      return new Term(id, builtOn, last, missed, position, member, afterAnotherRun);
     }
   }
 
@@ -96,6 +100,11 @@ public record Chain(List<Term> terms) implements Part<Chain> {
         .filter(term -> lost.equals(term.missed))
         .flatMap(term -> Stream.ofNullable(term.holder))
         .findFirst();
+  }
+
+  /** Whether the store was ever found back at another run, whose receipts it may then hold. */
+  public boolean metAnotherRun() {
+    return terms.stream().anyMatch(Term::afterAnotherRun);
   }
 
   /** The first place at which two terms cannot both be on the chain. */

@@ -200,7 +200,13 @@ public final class Heartbeats {
           term[0] =
               own == null
                   ? new Chain.Term(
-                      next.nonce(), builtOn, next, builtOn.lacks(known) ? known : null, null, null)
+                      next.nonce(),
+                      builtOn,
+                      next,
+                      builtOn.lacks(known) ? known : null,
+                      null,
+                      null,
+                      stored.isOfAnotherRunThan(known))
                   : own.through(next);
           terms.put(next, term[0]);
           if (terms.size() > REMEMBERED) {

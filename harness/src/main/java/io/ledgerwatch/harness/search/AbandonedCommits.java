@@ -139,9 +139,7 @@ final class AbandonedCommits {
     ToLongFunction<Transfer> position = one -> placed.getOrDefault(TransferId.of(one), 0L);
     long lowest = placed.values().stream().min(Long::compare).orElse(0L);
     long highest = lost.stream().mapToLong(position).max().orElse(0);
-    Ledger.Loss totals =
-        new Ledger.Loss(
-            counted.transfers(), counted.amount(), counted.first(), highest, counted.exact());
+    Ledger.Loss totals = counted.reaching(highest);
     return Stream.concat(lost.stream(), records.stream().filter(Transfer::wasFenced))
         .filter(one -> position.applyAsLong(one) == lowest)
         .findFirst()

@@ -491,7 +491,9 @@ final class LapseExaminer {
                               new Finding.Lost(
                                   lost,
                                   found.totals().amount(),
-                                  found.totals().exact() && due.known().logClosed()),
+                                  found.totals().exact()
+                                      && !found.totals().mayEndLater()
+                                      && due.known().logClosed()),
                               search.filter(SurvivorSearch::isWhole).isPresent(),
                               sameLife))
                       .filter(lapse -> !keeper.judge().anomalies(lapse).isEmpty()),

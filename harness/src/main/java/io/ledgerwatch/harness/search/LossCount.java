@@ -201,9 +201,9 @@ final class LossCount {
             loop);
   }
 
-  /** Whether the log could count all of it. Ask only once {@link #first} has completed. */
-  boolean isExact() {
-    return counted.join().exact();
+  /** What the log has counted. Ask only once {@link #first} has completed. */
+  Ledger.Loss totals() {
+    return counted.join();
   }
 
   /** How far each slot has got on at least so many members. */

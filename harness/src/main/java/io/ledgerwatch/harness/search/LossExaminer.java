@@ -20,6 +20,7 @@ import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.Windows;
+import io.ledgerwatch.harness.facts.Chain;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Shown;
 import io.ledgerwatch.harness.search.LossCount.Found;
@@ -323,6 +324,34 @@ final class LossExaminer {
       return CompletableFuture.completedFuture(null);
     }
     Due due = Objects.requireNonNull(members.keySet().iterator().next().due());
+    if (fork == null || !keeper.facts().part(Chain.NONE).metAnotherRun()) {
+      return count(members, due, looks, fork, since);
+    }
+    // Both runs may have used the same streams. The slots then seem to keep what was verified
+    // before the restore, though the store can have nothing of this run.
+    Map<Long, Long> verified = audit.progress().join().floors();
+    Map<Long, long[]> kept = LossCount.keptBy(members.size(), List.copyOf(members.values()), slots);
+    return ledger
+        .lost(kept, verified)
+        .thenCombine(ledger.lost(Map.of(), verified), Map::entry)
+        .thenComposeAsync(
+            both -> {
+              if (both.getKey().transfers() >= both.getValue().transfers()) {
+                return count(members, due, looks, fork, since);
+              }
+              // No slot can tell which later transfers are lost too.
+              noneNamed(both.getValue().inexact(), due.known(), looks, fork, since);
+              return CompletableFuture.<Void>completedFuture(null);
+            },
+            loop);
+  }
+
+  private CompletableFuture<Void> count(
+      Map<Look, Map<Long, long[]>> members,
+      Due due,
+      List<Look> looks,
+      Exhibit.@Nullable Fork fork,
+      Instant since) {
     IntFunction<LossCount> counts =
         holders ->
             new LossCount(
@@ -349,7 +378,7 @@ final class LossExaminer {
         .thenCompose(
             found -> {
               if (found.isEmpty()) {
-                noneLost(count.isExact(), due.known(), looks, fork, since);
+                noneNamed(count.totals(), due.known(), looks, fork, since);
                 return CompletableFuture.completedFuture(null);
               }
               return reader
@@ -390,8 +419,13 @@ final class LossExaminer {
     return found.position() == 0 || found.position() > fork.builtOn().floor();
   }
 
-  private void noneLost(
-      boolean exact, Known then, List<Look> looks, Exhibit.@Nullable Fork fork, Instant since) {
+  /** Ends a look that names no lost transfer. A fork is filed all the same, with these totals. */
+  private void noneNamed(
+      Ledger.Loss totals,
+      Known then,
+      List<Look> looks,
+      Exhibit.@Nullable Fork fork,
+      Instant since) {
     firstSeen = null;
     spreading = false;
     // A heartbeat that was sent before the fork was known may itself be among the lost.
@@ -407,7 +441,7 @@ final class LossExaminer {
     boolean everyCopy = views.stream().filter(Slot::current).count() == layout.copies().size();
     // A copy that is away may share in a fork, or hold a disputed transfer.
     boolean concernsNoCopy = fork == null && then.disputes().isEmpty();
-    looked(then, exact, concernsNoCopy || everyCopy);
+    looked(then, totals.exact(), concernsNoCopy || everyCopy);
     if (fork != null) {
       file(
           new Exhibit.Loss(
@@ -416,8 +450,12 @@ final class LossExaminer {
               0,
               fork.builtOn().floor(),
               pastTheLoss(looks, fork),
-              new Finding.Lost(0, 0, exact && then.logClosed()),
-              mayBeUnlisted(fork, looks) ? List.of() : views),
+              new Finding.Lost(
+                  totals.transfers(), totals.amount(), totals.exact() && then.logClosed()),
+              mayBeUnlisted(fork, looks) ? List.of() : views,
+              false,
+              totals.mayEndLater(),
+              Exhibit.NoReply.NONE),
           since);
     }
   }
@@ -518,6 +556,7 @@ final class LossExaminer {
               highest(new Finding.Lost(totals.transfers(), totals.amount(), exact), fork),
               seen,
               !found.startKnown(),
+              totals.mayEndLater(),
               found.unanswered());
       // The earlier count then stands, but these members lack the transfer too.
       file(

@@ -197,7 +197,7 @@ class FactsTest {
 
   private static Facts term(long id, long further) {
     Chain.Term term =
-        new Chain.Term(id, beat(10 * id - 10), beat(10 * id + further), null, null, null);
+        new Chain.Term(id, beat(10 * id - 10), beat(10 * id + further), null, null, null, false);
     return Facts.of(new Chain(List.of(term)));
   }
 

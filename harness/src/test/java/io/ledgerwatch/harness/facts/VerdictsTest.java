@@ -92,8 +92,8 @@ class VerdictsTest {
     Chain chain =
         new Chain(
             List.of(
-                new Chain.Term(8, base, first, null, null, null),
-                new Chain.Term(5, base, second, first, null, null)));
+                new Chain.Term(8, base, first, null, null, null, false),
+                new Chain.Term(5, base, second, first, null, null, false)));
 
     assertThat(chain.missedBy(first)).isEmpty();
     assertThat(chain.missedBy(second)).contains(first);
@@ -230,7 +230,7 @@ class VerdictsTest {
 
   @Test
   void aForkIsBoundedByTheReplyToTheLostHeartbeatAndNotByWhatWasRead() {
-    Chain.Term lost = new Chain.Term(1, beat(0, 0), beat(4, 4), null, null, null);
+    Chain.Term lost = new Chain.Term(1, beat(0, 0), beat(4, 4), null, null, null, false);
     Facts later = term(2, beat(3, 3), beat(5, 5));
     assertThat(merged(Facts.of(new Chain(List.of(lost.at(70)))), later).state(false).findings())
         .extracting(Finding::badAt)
@@ -449,7 +449,7 @@ class VerdictsTest {
   }
 
   private static Facts term(long id, Heartbeat builtOn, Heartbeat last) {
-    return Facts.of(new Chain(List.of(new Chain.Term(id, builtOn, last, null, null, null))));
+    return Facts.of(new Chain(List.of(new Chain.Term(id, builtOn, last, null, null, null, false))));
   }
 
   private static Heartbeat beat(long ordinal, long nonce) {

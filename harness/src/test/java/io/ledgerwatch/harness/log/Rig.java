@@ -289,11 +289,17 @@ final class Rig {
     return lost(slotsAt(commits), due);
   }
 
-  /** The figures alone, which the store's own record can be held against. */
+  /**
+   * The figures alone, as a report gives them, which the store's own record can be held against.
+   */
   Ledger.Loss lost(Map<Long, long[]> reached, Map<Long, Long> due) {
     Ledger.Loss loss = await(keeper.lost(reached, due));
     return new Ledger.Loss(
-        loss.transfers(), loss.amount(), loss.first(), loss.highest(), loss.exact());
+        loss.transfers(),
+        loss.amount(),
+        loss.first(),
+        loss.highest(),
+        loss.exact() && !loss.mayEndLater());
   }
 
   /** What it should find. */

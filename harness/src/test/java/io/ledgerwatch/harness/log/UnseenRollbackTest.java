@@ -3,7 +3,6 @@ package io.ledgerwatch.harness.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Ledger;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,10 +18,7 @@ class UnseenRollbackTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a file of replies that went back with the log vouches for the stream's end",
-      failsWith = "transfers=3,.*exact=true")
-  void soItIsIfTheWorkersVolumeWentBackWithThem() {
+  void aCountIsALowerBoundIfTheWorkersVolumeWentBackWithTheLogs() {
     long stream = commitTenAndGoBackToFive();
     CompletableFuture<Void> taken =
         rig.startWorker(Rig.WORKER).handIn(stream, rig.store.subList(0, 5), 5);
@@ -30,6 +26,22 @@ class UnseenRollbackTest {
     rig.await(taken);
     rig.run(5);
     requireNoFalseExactCount();
+  }
+
+  @Test
+  void aCountStaysExactIfOnlyTheWorkerWasKilled() {
+    StreamWriter writer = rig.open();
+    rig.commit(writer, 10);
+    rig.run(1);
+    rig.kill(Rig.WORKER);
+    CompletableFuture<Void> taken =
+        rig.startWorker(Rig.WORKER).handIn(writer.stream(), rig.store.subList(0, 10), 10);
+    rig.tend(2);
+    rig.await(taken);
+
+    assertThat(rig.lostAfter(2))
+        .extracting(Ledger.Loss::transfers, Ledger.Loss::exact)
+        .containsExactly(8L, true);
   }
 
   private long commitTenAndGoBackToFive() {

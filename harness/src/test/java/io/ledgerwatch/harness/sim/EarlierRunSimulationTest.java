@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.ledgerwatch.audit.EpochRange;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.SimCopy;
-import io.ledgerwatch.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** The whole store goes back to a backup that has the rows of a longer, earlier run. */
@@ -26,21 +27,31 @@ class EarlierRunSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a receipt does not say whose run it is, so an earlier run's stand for this one's",
-      failsWith = "lost \\d+ to \\d+ from(?s:.*)transfers=0,")
-  void itsLossIsCountedEvenIfBothRunsDrewTheSameEpoch() {
-    Schedules.requireAllHold(
-        1,
-        Schedules.withNoMode(
-            seed -> {
-              Restore run = new Restore(seed);
-              run.epochs = EpochRange.ALL;
-              return run;
-            }));
+  void ifBothRunsDrewTheSameEpochTheVerifiedTransfersAreCountedAsLost() {
+    Schedules.requireAllHold(3, Schedules.withNoMode(SameEpoch::new));
   }
 
-  private static final class Restore extends LossSchedule {
+  private static final class SameEpoch extends Restore {
+    SameEpoch(long seed) {
+      super(seed);
+      epochs = EpochRange.ALL;
+    }
+
+    @Override
+    boolean hasLostRecords() {
+      return true;
+    }
+
+    @Override
+    void judge(RunState report) {
+      super.judge(report);
+      Finding.Lost counted = report.findings().get(0).lost();
+      assertThat(counted.exact()).isFalse();
+      assertThat(counted.transfers()).isPositive();
+    }
+  }
+
+  private static class Restore extends LossSchedule {
     private static final int EARLIER_EPOCHS = 6;
 
     Restore(long seed) {

@@ -63,7 +63,7 @@ class LossSchedule extends RunSchedule {
   }
 
   @Override
-  final void judge(RunState report) {
+  void judge(RunState report) {
     List<Commit> told = lost.stream().filter(one -> one.isTransfer() && isVouchedFor(one)).toList();
     List<Commit> remembered =
         told.stream()
@@ -151,7 +151,8 @@ class LossSchedule extends RunSchedule {
         && lost.stream().anyMatch(one -> one.isTransfer() && one.version() == named);
   }
 
-  private boolean hasLostRecords() {
+  /** Whether the figures may be lower bounds, and the commit unnamed. */
+  boolean hasLostRecords() {
     return shortLog || hasLostReplies();
   }
 
@@ -161,14 +162,21 @@ class LossSchedule extends RunSchedule {
         || lost.stream().anyMatch(one -> one.isTransfer() && one.heardBy() == null);
   }
 
+  /** Nothing shows the harness that a log node came back on the disk that it had. */
+  private boolean mayHaveGoneBackUnseen() {
+    return hasRestartedALogNode;
+  }
+
   private boolean counts(Finding.Lost said, List<Commit> least, List<Commit> most) {
     if (said == null || said.transfers() > most.size() || said.amount() > amount(most)) {
       return false;
     }
     world.mark(said.exact() ? "loss counted exactly" : "loss counted in part");
-    return said.exact()
-        ? said.transfers() >= least.size() && said.amount() >= amount(least)
-        : mayLackRecords();
+    boolean hasAll = said.transfers() >= least.size() && said.amount() >= amount(least);
+    if (hasAll) {
+      world.mark("every lost transfer counted");
+    }
+    return said.exact() ? hasAll : mayLackRecords() || (hasAll && mayHaveGoneBackUnseen());
   }
 
   private static long amount(List<Commit> commits) {

@@ -84,7 +84,7 @@ class RunSimulationTest {
   @Test
   void noCrashOfLogWorkersAndStoreHidesALostCommit() {
     assertThat(Schedules.requireAllHold(100, CrashSchedule::new))
-        .containsKeys("tail lost", "tail kept", "loss counted exactly");
+        .containsKeys("tail lost", "tail kept", "every lost transfer counted");
   }
 
   @Test

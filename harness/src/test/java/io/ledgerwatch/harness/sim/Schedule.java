@@ -22,6 +22,7 @@ abstract class Schedule implements Faults.Machines {
   final RunSpec spec;
   final Truth truth;
   final Faults faults;
+  boolean hasRestartedALogNode;
   private final Map<String, SimDisk> disks = new HashMap<>();
   private final Map<String, SimReplyDisk> replyDisks = new HashMap<>();
   private final Map<String, MemoryBook> bookFiles = new HashMap<>();
@@ -76,6 +77,7 @@ abstract class Schedule implements Faults.Machines {
 
   @Override
   public void boot(String name) {
+    hasRestartedALogNode |= disks.containsKey(name) && world.node(name) != null;
     SimNode node = world.start(name);
     Load load = null;
     if (disks.containsKey(name)) {

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param replies what the writer had been told of those. A reply outranks its settlement. A commit
  *     with no settlement lies beyond the records, which have therefore gone back
  * @param handedIn whether the writer has handed in all its replies
+ * @param endUnwitnessed whether fewer than two nodes had run without a restart since they last
+ *     heard from the writer, when it was sealed. Their disks and the writer's may then have gone
+ *     back together, so the stream may have been longer
  * @param excused whether the store cannot have lost its tail while the last transfers were open
  * @param retiredAt the end of the records, once they are verified and have left memory
  */
@@ -33,10 +36,15 @@ public record Closure(
     Map<Long, Transfer> settlements,
     Map<Long, Transfer> replies,
     boolean handedIn,
+    boolean endUnwitnessed,
     boolean excused,
     @Nullable Cursor retiredAt)
     implements LogEntry {
   static final long NOT_CLOSED = Long.MAX_VALUE;
+
+  // The bits of one stored number.
+  private static final int HANDED_IN = 1;
+  private static final int END_UNWITNESSED = 2;
 
   /** Says nothing of a stream. */
   public static Closure none(long stream) {
@@ -44,16 +52,23 @@ public record Closure(
   }
 
   public static Closure of(long stream, long length, List<Transfer> settlements) {
-    return new Closure(stream, length, bySequence(settlements), Map.of(), false, false, null);
+    return new Closure(
+        stream, length, bySequence(settlements), Map.of(), false, false, false, null);
   }
 
   public static Closure read(In in) {
+    long stream = in.unsigned();
+    long length = in.unsigned();
+    Map<Long, Transfer> settlements = bySequence(Codec.transfers(in));
+    Map<Long, Transfer> replies = bySequence(Codec.transfers(in));
+    long flags = in.unsigned();
     return new Closure(
-        in.unsigned(),
-        in.unsigned(),
-        bySequence(Codec.transfers(in)),
-        bySequence(Codec.transfers(in)),
-        in.flag(),
+        stream,
+        length,
+        settlements,
+        replies,
+        (flags & HANDED_IN) != 0,
+        (flags & END_UNWITNESSED) != 0,
         in.count() != 0,
         in.flag() ? Cursor.read(in) : null);
   }
@@ -62,7 +77,8 @@ public record Closure(
   public void write(Out out) {
     out.unsigned(CLOSURE).unsigned(stream).unsigned(length);
     Codec.writeTransfers(Codec.writeTransfers(out, settlements.values()), replies.values());
-    out.flag(handedIn).unsigned(excused ? 1 : 0).flag(retiredAt != null);
+    out.unsigned((handedIn ? HANDED_IN : 0) | (endUnwitnessed ? END_UNWITNESSED : 0));
+    out.unsigned(excused ? 1 : 0).flag(retiredAt != null);
     if (retiredAt != null) {
       retiredAt.write(out);
     }
@@ -78,6 +94,7 @@ public record Closure(
         union(settlements, other.settlements.values()),
         union(replies, other.replies.values()),
         handedIn || other.handedIn,
+        endUnwitnessed || other.endUnwitnessed,
         excused || other.excused,
         keepsEnd ? retiredAt : other.retiredAt);
   }
@@ -96,15 +113,28 @@ public record Closure(
                         || (one.sequence() >= end && one.outcome() == Outcome.COMMITTED))
             .toList();
     return new Closure(
-        stream, length, settlements, union(replies, news), handedIn || all, excused, retiredAt);
+        stream,
+        length,
+        settlements,
+        union(replies, news),
+        handedIn || all,
+        endUnwitnessed,
+        excused,
+        retiredAt);
+  }
+
+  public Closure withUnwitnessedEnd() {
+    return new Closure(stream, length, settlements, replies, handedIn, true, excused, retiredAt);
   }
 
   public Closure excuse() {
-    return new Closure(stream, length, settlements, replies, handedIn, true, retiredAt);
+    return new Closure(
+        stream, length, settlements, replies, handedIn, endUnwitnessed, true, retiredAt);
   }
 
   public Closure retire(Cursor end) {
-    return new Closure(stream, length, settlements, replies, handedIn, excused, end);
+    return new Closure(
+        stream, length, settlements, replies, handedIn, endUnwitnessed, excused, end);
   }
 
   /** What became of an intent that the records leave open. */

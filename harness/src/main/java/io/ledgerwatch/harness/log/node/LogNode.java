@@ -204,7 +204,7 @@ public final class LogNode {
         copies.put(stream, new Sealed.Copy(replica.status(), open, holdings.complete(none)));
       }
     }
-    return new Sealed(holdings.incarnation(), copies);
+    return new Sealed(holdings.incarnation(), unbroken, copies);
   }
 
   private CompletableFuture<Out> close(In request) {

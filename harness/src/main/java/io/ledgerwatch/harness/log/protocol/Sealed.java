@@ -10,22 +10,33 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A log node's answer to a seal. A stream that it has retired is left out. */
-public record Sealed(long incarnation, Map<Long, Copy> streams) {
+/**
+ * A log node's answer to a seal. A stream that it has retired is left out.
+ *
+ * @param unbroken whether the node has run since the log began, so its disk cannot have gone back
+ */
+public record Sealed(long incarnation, boolean unbroken, Map<Long, Copy> streams) {
   public static Sealed read(In in) {
     long incarnation = in.fixed();
+    boolean unbroken = in.flag();
     Map<Long, Copy> streams = new LinkedHashMap<>();
     for (int left = in.count(); left > 0; left--) {
       Copy copy =
           new Copy(Listing.Status.read(in), Codec.transfers(in), (Closure) LogEntry.read(in));
       streams.put(copy.status().stream(), copy);
     }
-    return new Sealed(incarnation, streams);
+    return new Sealed(incarnation, unbroken, streams);
+  }
+
+  /** Whether this node's copy of a stream is known to lack nothing that it ever had. */
+  public boolean witnesses(long stream) {
+    Copy copy = streams.get(stream);
+    return unbroken || (copy != null && copy.status().vouched());
   }
 
   public Out write() {
     return Codec.write(
-        new Out().fixed(incarnation),
+        new Out().fixed(incarnation).flag(unbroken),
         streams.values(),
         (copy, out) -> {
           copy.status().write(out);

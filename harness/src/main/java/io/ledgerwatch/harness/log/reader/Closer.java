@@ -114,6 +114,7 @@ final class Closer {
         copies(stream, answers).stream()
             .map(Sealed.Copy::known)
             .reduce(Closure.none(stream), Closure::merge);
+    boolean witnessed = answers.stream().filter(answer -> answer.witnesses(stream)).count() >= 2;
     List<Transfer> unsettled =
         copy.open().stream()
             .map(open -> known.settlements().getOrDefault(open.sequence(), open))
@@ -125,7 +126,8 @@ final class Closer {
             : settler.settle(unsettled),
         (settlements, storeOutOfReach) -> {
           if (storeOutOfReach == null) {
-            keep(List.of(known.merge(Closure.of(stream, copy.status().length(), settlements))))
+            Closure closure = known.merge(Closure.of(stream, copy.status().length(), settlements));
+            keep(List.of(witnessed ? closure : closure.withUnwitnessedEnd()))
                 .thenRun(() -> done.complete(null));
           } else {
             done.complete(null);

@@ -154,7 +154,8 @@ final class RecordReader {
             .sorted(Comparator.comparingLong(one -> -exactStreams(one)))
             .flatMap(one -> one.first().stream())
             .toList();
-    parts.add(new Ledger.Loss(0, 0, first, 0, exact));
+    boolean mayEndLater = lister.closures().all().stream().anyMatch(Closure::endUnwitnessed);
+    parts.add(new Ledger.Loss(0, 0, first, 0, exact, mayEndLater, Map.of()));
     return LossSearch.sum(parts);
   }
 

@@ -64,6 +64,7 @@ public final class LossSearch extends Search {
               List.of(),
               in.unsigned(),
               in.flag(),
+              false,
               Codec.map(in, In::unsigned)));
     }
 
@@ -156,13 +157,14 @@ public final class LossSearch extends Search {
         first.transfers(),
         losses.stream().mapToLong(Ledger.Loss::highest).max().orElse(0),
         losses.stream().allMatch(Ledger.Loss::exact),
+        losses.stream().anyMatch(Ledger.Loss::mayEndLater),
         sentLater);
   }
 
   Result result() {
     long capped = amount.min(MAX_AMOUNT).longValueExact();
     return new Result(
-        offset(), new Ledger.Loss(transfers, capped, List.of(), highest, exact, sentLater));
+        offset(), new Ledger.Loss(transfers, capped, List.of(), highest, exact, false, sentLater));
   }
 
   @Override

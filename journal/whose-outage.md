@@ -1,0 +1,18 @@
+# A node that is cut off cannot blame the store
+
+**Problem.** Two log nodes were cut off for 10 s. A sound store got an outage of 9.2 s, and the run missed `max_outage`.
+
+**A wrong guess.** The workers' hanging rounds were suspected first, but no worker had a call at the store. A log node may stand in as lead
+auditor. Each one that was cut off led itself, failed to write its heartbeats, and told of that as the store's outage once it was back.
+The simulation then showed the same for a worker that is cut off while the others wait for the log: 6 s in each of 6 seeds.
+
+| option | outcome |
+|---|---|
+| Let the launcher excuse the time of its own faults | It does so for some cases already. It knows nothing of a cut that nobody planned. |
+| Let a node blame the store only while it hears most other nodes | Not built. A majority can be cut off from the store together. |
+| Record when heartbeats did commit, and let that refute a lone node's wait | Chosen. |
+
+A worker that has orders from a leader is not cut off, so its waits always count. That keeps the outage of one shard, during which heartbeats
+commit. Both cases now give the harness the whole outage, and the ten earlier simulations of real outages are still right to half a second.
+
+If every node that can lead is cut off from the store, and the workers cannot log, no heartbeat commits anywhere. Nothing refutes the lone word then.
