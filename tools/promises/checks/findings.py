@@ -96,6 +96,8 @@ def loss_counted(run: Run) -> Iterator[str]:
         sums |= {(count + 1, amount + sent.moved) for count, amount in sums}
     rights = [{"transfers": n, "amount": amount, "exact": True} for n, amount in sorted(sums)]
     due = rights[-1]
+    if run.scenario.restarts_the_log:
+        rights += [right | {"exact": False} for right in rights]
     for violation in run.report["violations"][:1]:
         said = violation["lost"]
         unsure = run.scenario.loses_replies and said and said not in rights

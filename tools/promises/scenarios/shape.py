@@ -126,6 +126,12 @@ class Scenario:
         return self.loses_records or self.loses_replies or self.kills_launcher
 
     @property
+    def restarts_the_log(self) -> bool:
+        """If so, nothing shows the harness that the log's disks did not go back meanwhile."""
+        started = (step.nodes.split() for step in self.steps if step.action == "start")
+        return any({"log", "harness"} & set(nodes) for nodes in started)
+
+    @property
     def kills_launcher(self) -> bool:
         return any(step[1:] == ("kill", "launcher") for step in self.steps)
 
