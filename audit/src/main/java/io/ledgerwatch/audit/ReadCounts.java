@@ -1,17 +1,35 @@
 package io.ledgerwatch.audit;
 
+import java.util.Map;
+import java.util.TreeMap;
+
 /**
  * How much was read beside the snapshots, to catch reads that are wrong only for a moment.
  *
  * @param checked rows that were read and judged
  * @param notJudged answers that looked wrong or had changed, and that could not be judged
- * @param longestUnreadMillis the longest time for which a partition of a copy gave no answer or was
- *     not asked
+ * @param longestUnreadMillis the longest time for which a partition of a copy, or a commit that it
+ *     showed, may have gone unread
  * @param longestUnreadCopy that copy; empty if nothing was read
+ * @param unreadMillisByCopy the longest such time of each copy; empty in a run before 0.6.0
  */
 public record ReadCounts(
-    long checked, long notJudged, long longestUnreadMillis, String longestUnreadCopy) {
-  public static final ReadCounts ZERO = new ReadCounts(0, 0, 0, "");
+    long checked,
+    long notJudged,
+    long longestUnreadMillis,
+    String longestUnreadCopy,
+    Map<String, Long> unreadMillisByCopy) {
+  public static final ReadCounts ZERO = notJudged(0);
+
+  /** The counts of some reads of one copy. */
+  public static ReadCounts of(String copy, long checked, long notJudged, long unreadMillis) {
+    return new ReadCounts(checked, notJudged, unreadMillis, copy, Map.of(copy, unreadMillis));
+  }
+
+  /** Only so many answers that could not be judged. */
+  public static ReadCounts notJudged(long answers) {
+    return new ReadCounts(0, answers, 0, "", Map.of());
+  }
 
   /** Adds the counts of other reads. */
   public ReadCounts plus(ReadCounts other) {
@@ -26,7 +44,9 @@ public record ReadCounts(
 
   private ReadCounts withLongest(long allChecked, long allNotJudged, ReadCounts other) {
     ReadCounts longest = other.longestUnreadMillis > longestUnreadMillis ? other : this;
+    Map<String, Long> byCopy = new TreeMap<>(unreadMillisByCopy);
+    other.unreadMillisByCopy.forEach((copy, millis) -> byCopy.merge(copy, millis, Math::max));
     return new ReadCounts(
-        allChecked, allNotJudged, longest.longestUnreadMillis, longest.longestUnreadCopy);
+        allChecked, allNotJudged, longest.longestUnreadMillis, longest.longestUnreadCopy, byCopy);
   }
 }

@@ -3,6 +3,7 @@ package io.ledgerwatch.report;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import io.ledgerwatch.audit.Migration;
 import io.ledgerwatch.audit.Pace;
+import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.report.view.RunResult;
 import java.time.Instant;
@@ -10,6 +11,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.TimeZone;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.EnumNamingStrategies;
@@ -29,6 +31,7 @@ public final class ReportJson {
           .add(AppliedFault.class, "latency", null)
           .add(AppliedFault.class, "outageMillis", null)
           .add(AppliedFault.class, "recoveredMillis", null)
+          .add(ReadCounts.class, "unreadMillisByCopy", Map.of())
           .add(Report.class, "coverage", Coverage.UNKNOWN)
           .add(Report.class, "latency", null)
           .add(Report.class, "objectives", List.of())

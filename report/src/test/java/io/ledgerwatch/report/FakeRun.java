@@ -118,7 +118,8 @@ public final class FakeRun {
                 committed),
             Map.of(Check.TOTAL, committed, Check.COMMITS, committed),
             committed - unverified,
-            new ReadCounts(3 * committed, 0, 80, "replica-1"),
+            ReadCounts.of("replica-1", 3 * committed, 0, 80)
+                .plus(ReadCounts.of("primary", 0, 0, 60)),
             findings,
             pauses,
             List.of("The store has no row history."),

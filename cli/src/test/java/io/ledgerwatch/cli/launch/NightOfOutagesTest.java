@@ -143,7 +143,7 @@ class NightOfOutagesTest {
             Map.of(),
             Map.of(),
             committed,
-            new ReadCounts(0, 0, 0, ""),
+            ReadCounts.ZERO,
             List.of(),
             List.copyOf(pauses),
             List.of(),

@@ -49,8 +49,8 @@ final class ReadLink implements Readers.Listener {
   /** Each change to the facts is saved, so under load the reading is added only so often. */
   private static final int PERIODS_UNDER_LOAD = 4;
 
-  /** A load this short would have to go on only because word of its reading is late. */
-  private static final long SHORT_LOAD_MILLIS = 3000;
+  /** The load goes on until its reading is known, so near its end the reading is added at once. */
+  private static final long LAST_MILLIS = 1000;
 
   private static final Duration LEARN_PERIOD = Duration.ofMillis(250);
 
@@ -112,7 +112,7 @@ final class ReadLink implements Readers.Listener {
     keeper.learn(Facts.of(Reading.NONE));
     keeper.learn(Facts.of(Reading.owedFor(spec.duration())));
     loop.every(PERIOD, this::tellReaders);
-    loop.every(LEARN_PERIOD, this::learn);
+    loop.every(LEARN_PERIOD, () -> learn(spec.duration()));
     own.execute(
         () ->
             readers =
@@ -188,12 +188,12 @@ final class ReadLink implements Readers.Listener {
     return keeper.facts().progress() != null && keeper.facts().phase() != Phase.ENDED;
   }
 
-  private void learn() {
+  private void learn(Duration planned) {
     Readers started = readers;
     boolean inTurn =
         ++periods % PERIODS_UNDER_LOAD == 0
             || keeper.facts().phase() == Phase.CLOSING
-            || keeper.facts().clock().loadMillis() < SHORT_LOAD_MILLIS;
+            || keeper.facts().clock().loadMillis() > planned.toMillis() - LAST_MILLIS;
     if (started != null && isDue() && inTurn) {
       Reading reading = started.reading();
       // Reads count only together with what looked wrong in them.

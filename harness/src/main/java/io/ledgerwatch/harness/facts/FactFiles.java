@@ -6,6 +6,7 @@ import io.ledgerwatch.api.kit.AtomicFile;
 import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Migration;
 import io.ledgerwatch.audit.Pace;
+import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.evidence.EvidenceJson;
 import io.ledgerwatch.audit.join.Join;
@@ -43,6 +44,7 @@ public final class FactFiles implements FactKeeper.Shelf {
           .add(AreaReading.class, "loadedMillis", 0L)
           .add(AreaReading.class, "missedSteps", 0L)
           .add(AreaReading.class, "keptUpMillis", 0L)
+          .add(AreaReading.class, "withdrawnMillis", 0L)
           .add(AreaReading.Stretch.class, "gap", 0L)
           .add(Chain.Term.class, "afterAnotherRun", false)
           .add(Chain.Term.class, "holder", null)
@@ -60,6 +62,7 @@ public final class FactFiles implements FactKeeper.Shelf {
           .add(OwnSums.class, "troubles", Map.of())
           .add(SnapshotOnly.class, "followers", List.of())
           .add(Progress.class, "slots", SlotTotals.UNKNOWN)
+          .add(ReadCounts.class, "unreadMillisByCopy", Map.of())
           .add(ReadDoubt.class, "shownIn", null)
           .add(ReadDoubt.class, "unprovable", false)
           .add(Reading.class, "owedMillis", 0L)

@@ -48,7 +48,7 @@ record Viewer(
         audit.verifiedThrough(),
         audit.checkedThrough(),
         verified,
-        before.reads().max(new ReadCounts(0, workers.readsNotJudged(), 0, "")),
+        before.reads().max(ReadCounts.notJudged(workers.readsNotJudged())),
         gaps,
         gauges);
   }

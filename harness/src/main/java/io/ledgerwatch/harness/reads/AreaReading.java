@@ -9,18 +9,21 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * How much of one area has been read. A sweep is one answer from each of its partitions. A reader
- * counts on from the most that it knows, so after a merge each count is a lower bound.
+ * How much of one area has been read. A sweep is one answer from each of its partitions. It covers
+ * what the copy showed when the reader last asked for new commits and then read them all back. A
+ * reader counts on from the most that it knows, so after a merge each count is a lower bound.
  *
  * @param stretches the times of the sweeps, in order, with all but the longest gaps closed
- * @param closedMillis the longest closed gap in a run folder whose stretches do not have their own
+ * @param closedMillis the longest unread time that the stretches do not show: that of a backlog
+ *     which the copy showed at once, or a closed gap in a run folder of an early release
  * @param askedAt the last time at which a reader was asking
  * @param notJudged answers that looked wrong, where the copy then gave no way to tell
  * @param changes balances that changed between two reads, which only the audit can judge
  * @param lateSteps steps in which its reader was behind the load
  * @param loadedMillis for how long sweeps have followed each other under load
  * @param missedSteps steps in which its reader was so far behind that it passed commits over
- * @param keptUpMillis for how long some reader has asked under load, and passed no commit over
+ * @param keptUpMillis for how long some reader has asked under load, and seemed to keep up
+ * @param withdrawnMillis the part of that time whose commits were then read back late or never
  */
 @JsonInclude(JsonInclude.Include.NON_DEFAULT)
 public record AreaReading(
@@ -35,7 +38,8 @@ public record AreaReading(
     long lateSteps,
     long loadedMillis,
     long missedSteps,
-    long keptUpMillis) {
+    long keptUpMillis,
+    long withdrawnMillis) {
   private static final int MAX_STRETCHES = 6;
   private static final Comparator<Stretch> OUTERMOST_FIRST =
       Comparator.comparingLong(Stretch::from)
@@ -43,9 +47,12 @@ public record AreaReading(
           .thenComparingLong(Stretch::gap);
 
   /**
-   * From one sweep to another, in epoch milliseconds: the load's start plus the run's time.
+   * Some sweeps in a row, in epoch milliseconds: the load's start plus the run's time. A single
+   * sweep ends after the time that it covers, so its {@code from} is later than its {@code to}.
    *
-   * @param gap no two sweeps in it are further apart than this
+   * @param from when the first sweep ended
+   * @param to the time up to which the last sweep covers the copy
+   * @param gap the longest time from what one sweep covers to the end of the next sweep
    */
   public record Stretch(long from, long to, long gap) {
     /** With one that starts no earlier. One that lies within this has no gap that this lacks. */
@@ -62,7 +69,11 @@ public record AreaReading(
   }
 
   static AreaReading none(String copy) {
-    return new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    return unreadFor(copy, 0);
+  }
+
+  static AreaReading unreadFor(String copy, long millis) {
+    return new AreaReading(copy, List.of(), millis, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
   }
 
   AreaReading merge(AreaReading other) {
@@ -75,7 +86,7 @@ public record AreaReading(
         .forEachOrdered(
             next -> {
               union.add(next);
-              if (union.size() > 1 && gapBefore(union, union.size() - 1) <= 0) {
+              if (union.size() > 1 && joinsTheOneBefore(union, union.size() - 1)) {
                 close(union, union.size() - 1);
               }
             });
@@ -101,18 +112,29 @@ public record AreaReading(
         Math.max(lateSteps, other.lateSteps),
         Math.max(loadedMillis, other.loadedMillis),
         Math.max(missedSteps, other.missedSteps),
-        Math.max(keptUpMillis, other.keptUpMillis));
+        Math.max(keptUpMillis, other.keptUpMillis),
+        Math.max(withdrawnMillis, other.withdrawnMillis));
   }
 
-  /** The longest time with no sweep, from when reading was due until the last question. */
+  /** The time under load whose commits were read back in time, as far as is known now. */
+  long readBackMillis() {
+    return keptUpMillis - withdrawnMillis;
+  }
+
+  /** The longest wait for a sweep, from when reading was due until the last question. */
   long longestUnreadMillis(long dueAt) {
     long longest = closedMillis;
     long last = dueAt;
     for (Stretch stretch : stretches) {
       longest = Math.max(longest, Math.max(stretch.gap, stretch.from - last));
-      last = stretch.to;
+      last = Math.max(last, stretch.to);
     }
     return Math.max(longest, askedAt - last);
+  }
+
+  /** Whether a stretch overlaps the one before it, or covers nothing newer. */
+  private static boolean joinsTheOneBefore(List<Stretch> stretches, int i) {
+    return Math.min(stretches.get(i).from, stretches.get(i).to) <= stretches.get(i - 1).to;
   }
 
   private static long gapBefore(List<Stretch> stretches, int i) {

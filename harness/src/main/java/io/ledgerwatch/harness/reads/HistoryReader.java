@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ final class HistoryReader implements Reader {
   private final Loop loop;
   private final Slices slices;
   private final Sweeps sweeps;
+  private final ReadBacks readBacks;
 
   /**
    * Whether the bank must be there at a position. A copy that replays the run comes by earlier
@@ -101,6 +103,7 @@ final class HistoryReader implements Reader {
     hasTheBankAt = at -> at >= listener.verifiedPosition(copy.copy());
     lists = new Lists(copy, loop, suspects);
     tallies = new ListTallies(spec, area, copy, loop, listener::listed, position);
+    readBacks = new ReadBacks(sweeps);
     owedList = new OwedList(loop::nanoTime);
     plainReader = () -> new PlainReader(spec.bank(), area, copy, loop, suspects, sweeps, listener);
     receipts = new ShownReceipts(listener::takenBack);
@@ -122,6 +125,9 @@ final class HistoryReader implements Reader {
 
   @Override
   public void anotherIsAt(long theirs) {
+    if (theirs > Math.max(position, anotherAt)) {
+      sweeps.confirm();
+    }
     anotherAt = theirs;
   }
 
@@ -158,7 +164,7 @@ final class HistoryReader implements Reader {
         || partitions.stream().allMatch(PartitionReader::isEmpty)) {
       owedList.excuse();
     }
-    boolean late = isSlow(owedList.nanos(), MAX_LAG_NANOS);
+    boolean late = isSlow(owedList.nanos(), Sweeps.BRIEF_FAULT_NANOS);
     sweeps.lacksAList(late);
     standIn = late ? Objects.requireNonNullElseGet(standIn, plainReader) : null;
     if (standIn != null) {
@@ -180,24 +186,26 @@ final class HistoryReader implements Reader {
           stepping = failure == null;
           if (stepping) {
             callNanos = loop.nanoTime() - askedAt;
-            stepTo(newest);
+            stepTo(newest, askedAt);
           } else {
             fail();
           }
         });
   }
 
-  private void stepTo(long newest) {
+  private void stepTo(long newest, long askedAt) {
     long lag = loop.nanoTime() - steppedAt;
     boolean late = lag > MAX_LAG_NANOS;
-    if (position == 0 || newest < position) {
+    if (position == 0) {
+      passOverTo(newest);
+    } else if (newest < position) {
       skipTo(newest);
     } else if (late && anotherAt > position) {
       skipTo(Math.min(anotherAt, newest));
     } else if (late && (listFailed || slices.changesIn(lag) > slices.mostChanges())) {
       // The load waits for readers, so the copy was away. Its backlog would keep this reader from
       // the new commits, and the audit reads it.
-      skipTo(newest);
+      passOverTo(newest);
     }
     long after = position;
     long step = steps++;
@@ -221,7 +229,7 @@ final class HistoryReader implements Reader {
           if (failure == null) {
             measure(listed, count, startedAt);
             boolean inTime = !isSlow(loop.nanoTime() - startedAt, Sweeps.BRIEF_FAULT_NANOS);
-            boolean readAll = take(listed, count, most, after, newest);
+            boolean readAll = take(listed, count, most, after, newest, askedAt);
             // With few changes it is the store that is slow, and less load would not help.
             sweeps.stepped(!(inTime && readAll) && size(listed) > Slices.MANY_CHANGES);
             checkLists(listed, count, most, after, startedAt);
@@ -232,7 +240,7 @@ final class HistoryReader implements Reader {
           } else {
             fail();
             if (CopyCalls.isCollected(failure)) {
-              skipTo(newest);
+              passOverTo(newest);
             }
           }
         });
@@ -277,7 +285,8 @@ final class HistoryReader implements Reader {
   }
 
   /** Says whether all the rows that were listed are read back. */
-  private boolean take(List<List<Changes>> listed, int count, int most, long after, long through) {
+  private boolean take(
+      List<List<Changes>> listed, int count, int most, long after, long through, long askedAt) {
     if (size(listed) > 1) {
       long now = loop.nanoTime();
       lastSteps.removeIf(step -> now - step.at() > READ_AGAIN_NANOS);
@@ -287,6 +296,7 @@ final class HistoryReader implements Reader {
     position = through;
     steppedAt = loop.nanoTime();
     boolean readAll = true;
+    Consumer<Boolean> readBack = readBacks.add(askedAt, after < through, partitions.size());
     for (int i = 0; i < partitions.size(); i++) {
       PartitionReader partition = partitions.get(i);
       KeyRange range = area.partitions().get(i);
@@ -295,8 +305,10 @@ final class HistoryReader implements Reader {
       if (CopyCalls.count(listed.get(i)) >= most) {
         partition.forget();
         readAll = false;
+        sweeps.passedOverABacklog();
+        readBack.accept(false);
       } else {
-        partition.listed(listed.get(i), after, through, whole);
+        partition.listed(listed.get(i), after, through, whole, readBack);
       }
       if (partition.isEmpty()) {
         sweeps.read(i, 0);
@@ -306,6 +318,12 @@ final class HistoryReader implements Reader {
       sweeps.late();
     }
     return readAll;
+  }
+
+  /** Skips commits that no reader is known to have read. */
+  private void passOverTo(long newest) {
+    readBacks.passOver();
+    skipTo(newest);
   }
 
   private void skipTo(long newest) {

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -72,12 +73,15 @@ final class PartitionReader {
    * Takes changes of the partition, and reads the rows that they wrote.
    *
    * @param all whether they are all that it had since the last call
+   * @param readBack is told whether the copy gave those rows
    */
-  void listed(List<Changes> pages, long after, long through, boolean all) {
+  void listed(
+      List<Changes> pages, long after, long through, boolean all, Consumer<Boolean> readBack) {
     if (pages.isEmpty()) {
       if (recent != null && all) {
         recent = recent.first(FEW_ROWS, through);
       }
+      readBack.accept(true);
       readAgain(through);
       return;
     }
@@ -91,7 +95,8 @@ final class PartitionReader {
     }
     RowSample written = RowSample.after(pages, after, through);
     recent = written.first(FEW_ROWS, through);
-    read(written);
+    readAt = now;
+    send(written, readBack);
   }
 
   /** Whether few enough reads are under way for it to take more changes. */
@@ -146,11 +151,17 @@ final class PartitionReader {
   }
 
   private void send(RowSample sample) {
+    send(sample, given -> {});
+  }
+
+  private void send(RowSample sample, Consumer<Boolean> given) {
     inFlight++;
     loop.when(
         copy.read(sample.position(), sample.keys()),
         (rows, failure) -> {
           inFlight--;
+          // This comes first, so that the sweep which this answer ends covers these rows.
+          given.accept(failure == null);
           if (failure == null) {
             judge(sample, rows);
           } else if (CopyCalls.isCollected(failure)) {

@@ -132,11 +132,16 @@ final class PlainReader implements Reader {
     CompletableFuture<Optional<CopyState>> filledIn =
         unsure ? refills.ruledOut() : CompletableFuture.completedFuture(Optional.empty());
     unsure = true;
+    long askedAt = loop.nanoTime();
     return filledIn.thenCompose(
-        state -> copy.readNow(few).thenApplyAsync(rows -> count(rows, state), loop));
+        state -> copy.readNow(few).thenApplyAsync(rows -> count(rows, state, askedAt), loop));
   }
 
-  private Read count(Rows rows, Optional<CopyState> filledIn) {
+  private Read count(Rows rows, Optional<CopyState> filledIn, long askedAt) {
+    // A copy with a past of its own is covered only once its new commits are read back.
+    if (!copy.hasOwnPast()) {
+      sweeps.covered(askedAt);
+    }
     Optional<Question> missing = missing(rows);
     unsure = missing.isPresent();
     filledIn

@@ -36,8 +36,8 @@ public record Reading(List<AreaReading> areas, long judged, long owedMillis)
    */
   private static final int OWED_PART_OF_THE_LOAD = 4;
 
-  /** Readers hear late that load runs, and the leader hears late of their last reads. */
-  private static final long UNHEARD_MILLIS = 2000;
+  /** A copy is named once so much of its time was withdrawn. Any restart withdraws a moment. */
+  private static final long NAMED_FROM_MILLIS = 1000;
 
   /** One area in so many may be slow without lowering the load, while it passes no commit over. */
   private static final int AREAS_FOR_A_SLOW_ONE = 20;
@@ -59,9 +59,12 @@ public record Reading(List<AreaReading> areas, long judged, long owedMillis)
         both, Math.max(judged, other.judged), Math.max(owedMillis, other.owedMillis));
   }
 
+  /**
+   * The rest of the {@link #shortfall} is judged once, by the leader that ends the load. Time that
+   * is withdrawn after that can no longer be made up, and shows in the copy's unread time.
+   */
   @Override
   public List<Reason> doubts(Setting setting, Facts facts) {
-
     if (areas.isEmpty()) {
       return List.of(new Reason(ReasonCode.TOO_LITTLE_READING, "No copy's reads were checked."));
     }
@@ -69,7 +72,7 @@ public record Reading(List<AreaReading> areas, long judged, long owedMillis)
     RunClock clock = facts.clock();
     long most =
         clock.loadStartedAt() == null ? owedMillis : clock.loadMillis() / OWED_PART_OF_THE_LOAD;
-    return new Reading(areas, judged, Math.min(owedMillis, most)).shortfall().stream().toList();
+    return new Reading(areas, judged, Math.min(owedMillis, most)).tooFewAnswers().stream().toList();
   }
 
   /** Why the reading under load is not enough yet. */
@@ -78,8 +81,8 @@ public record Reading(List<AreaReading> areas, long judged, long owedMillis)
         .or(
             () ->
                 shortfall(
-                    AreaReading::keptUpMillis,
-                    OWED_PART_OF_THE_LOAD * owedMillis - UNHEARD_MILLIS,
+                    AreaReading::readBackMillis,
+                    OWED_PART_OF_THE_LOAD * owedMillis,
                     "had a reader that kept up"));
   }
 
@@ -108,7 +111,7 @@ public record Reading(List<AreaReading> areas, long judged, long owedMillis)
   /** For the report, a sentence on each copy whose readers have passed commits over. */
   public List<String> passedOver() {
     return areas.stream()
-        .filter(area -> area.missedSteps() > 0)
+        .filter(area -> area.missedSteps() > 0 || area.withdrawnMillis() >= NAMED_FROM_MILLIS)
         .map(
             area ->
                 "Readers of %s fell behind the load, so some commits were read back late or not at all. That time did not count as read, and a brief wrong read in it can have been missed."
@@ -147,11 +150,11 @@ public record Reading(List<AreaReading> areas, long judged, long owedMillis)
     return areas.stream()
         .map(
             area ->
-                new ReadCounts(
+                ReadCounts.of(
+                    area.copy(),
                     area.checked(),
                     area.notJudged(),
-                    area.longestUnreadMillis(dueAt.toEpochMilli()),
-                    area.copy()))
-        .reduce(new ReadCounts(0, Math.max(0, waiting), 0, ""), ReadCounts::plus);
+                    area.longestUnreadMillis(dueAt.toEpochMilli())))
+        .reduce(ReadCounts.notJudged(Math.max(0, waiting)), ReadCounts::plus);
   }
 }

@@ -22,7 +22,8 @@ final class Sweeps {
     LATE_STEPS,
     LOADED_MILLIS,
     MISSED_STEPS,
-    KEPT_UP_MILLIS
+    KEPT_UP_MILLIS,
+    WITHDRAWN_MILLIS
   }
 
   private final String origin;
@@ -39,9 +40,20 @@ final class Sweeps {
   private long askedAt;
   private long answeredAt;
   private long changes;
+
+  /** When the reader last asked for the newest commits, of which it has since read all back. */
+  private long coveredAt;
+
+  /** What was known when the copy's new commits were last read back. */
+  private AreaReading atLastReadBack;
+
+  /** The time that this node has counted as kept up since then. */
+  private long unconfirmedMillis;
+
   private int missedInARow;
   private boolean lacksAList;
   private boolean hasRead;
+  private boolean hasCovered;
   private boolean askedHere;
 
   /** {@code process} must differ between all nodes, and between the processes of one. */
@@ -54,11 +66,45 @@ final class Sweeps {
     known = AreaReading.none(area.copy());
     askedAt = nanoTime.getAsLong();
     answeredAt = askedAt - BRIEF_FAULT_NANOS;
+    coveredAt = askedAt;
+    atLastReadBack = known;
   }
 
   /** Notes that it is this node's turn from now on. */
   void begin() {
     sweptAt = nanoTime.getAsLong();
+    confirm();
+  }
+
+  /** Notes that all that the copy showed at this time has now been read. */
+  void covered(long nanos) {
+    coveredAt = nanos - coveredAt > 0 ? nanos : coveredAt;
+    hasCovered = true;
+  }
+
+  /** Notes that new commits have been read back, so the time counted so far stands. */
+  void confirm() {
+    atLastReadBack = known;
+    unconfirmedMillis = 0;
+  }
+
+  /**
+   * Withdraws the time since new commits were last read back, because the commits of that time are
+   * read late or never. Several nodes that read the area at once withdraw that time only once.
+   */
+  void withdraw() {
+    long total = atLastReadBack.withdrawnMillis() + unconfirmedMillis;
+    add(Map.of(Count.WITHDRAWN_MILLIS, Math.max(0, total - known.withdrawnMillis())));
+    confirm();
+  }
+
+  /**
+   * Notes that the copy has shown more commits at once than are read back. Sweeps went on while
+   * that backlog grew, so no gap between them shows for how long its commits went unread.
+   */
+  void passedOverABacklog() {
+    learn(AreaReading.unreadFor(known.copy(), unconfirmedMillis));
+    withdraw();
   }
 
   /** Notes that it is another node's turn, which counts the time itself. */
@@ -104,6 +150,7 @@ final class Sweeps {
     askedAt += TimeUnit.MILLISECONDS.toNanos(millis);
     askedHere = true;
     sweptAt = loaded ? sweptAt : now;
+    unconfirmedMillis += keptUp ? millis : 0;
     add(Map.of(Count.KEPT_UP_MILLIS, keptUp ? millis : 0));
   }
 
@@ -132,10 +179,10 @@ final class Sweeps {
     }
   }
 
-  /** Notes whether the copy serves reads, and yet has long not listed its new commits. */
+  /** Notes whether the copy serves reads, and yet is late to list its new commits. */
   void lacksAList(boolean now) {
-    if (now && !lacksAList && underLoad.getAsBoolean()) {
-      add(Map.of(Count.MISSED_STEPS, 1L));
+    if (now && !lacksAList) {
+      withdraw();
     }
     lacksAList = now;
   }
@@ -165,11 +212,12 @@ final class Sweeps {
 
   private void add(Map<Count, Long> more) {
     long now = clock.millis();
-    boolean swept = more.containsKey(Count.SWEEPS) && readsNewCommits() && now > 0;
+    boolean swept = more.containsKey(Count.SWEEPS) && hasCovered && readsNewCommits() && now > 0;
+    long covered = now - TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong() - coveredAt);
     learn(
         new AreaReading(
             known.copy(),
-            swept ? List.of(new AreaReading.Stretch(now, now, 0)) : List.of(),
+            swept ? List.of(new AreaReading.Stretch(now, covered, 0)) : List.of(),
             0,
             // It moves even if an earlier reader's clock was ahead, as the leader's sign of life.
             now < known.askedAt() ? known.askedAt() + 1 : now,
@@ -180,7 +228,8 @@ final class Sweeps {
             known.lateSteps() + more.getOrDefault(Count.LATE_STEPS, 0L),
             known.loadedMillis() + more.getOrDefault(Count.LOADED_MILLIS, 0L),
             known.missedSteps() + more.getOrDefault(Count.MISSED_STEPS, 0L),
-            known.keptUpMillis() + more.getOrDefault(Count.KEPT_UP_MILLIS, 0L)));
+            known.keptUpMillis() + more.getOrDefault(Count.KEPT_UP_MILLIS, 0L),
+            known.withdrawnMillis() + more.getOrDefault(Count.WITHDRAWN_MILLIS, 0L)));
   }
 
   /** A sweep counts for the time since the last one, but for no more than a brief fault lasts. */

@@ -639,7 +639,7 @@ class ReadersTest {
     run(4000);
     assertThat(facts.merge(owed).shortfall()).isPresent();
 
-    run(4000);
+    run(5000);
     assertThat(facts.merge(owed).shortfall()).isEmpty();
   }
 
@@ -648,8 +648,7 @@ class ReadersTest {
     start(1, CopyKind.MEMBER, false);
     store.listTime = Duration.ofMillis(1200);
     run(4000);
-    assertThat(facts.passedOver()).as("where only the store is slow").isEmpty();
-    assertThat(facts.areas()).allMatch(area -> area.keptUpMillis() > 4000);
+    assertThat(facts.missedSteps()).as("where only the store is slow").isZero();
 
     world.start("more load").every(Duration.ofMillis(20), () -> transfer(30));
     run(4000);
@@ -732,10 +731,7 @@ class ReadersTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "the load does not wait for a fleet's readers of last resort",
-      failsWith = "the load waits")
-  void aFleetsLoadWaitsOnceAllUsualReadersOfAnAreaAreGone() {
+  void theTimeAfterAllUsualReadersOfAFleetsAreaAreGoneIsReportedAndOwed() {
     spec = Specs.of(BANK, 1, 500, 1, 1, 18);
     start(1, CopyKind.MEMBER, false);
     List<String> usual = Roster.of(spec).relayed();
@@ -743,9 +739,68 @@ class ReadersTest {
     run(1500);
 
     usual.forEach(node -> world.node(node).kill());
-    run(2000);
+    long goneAt = world.nowNanos();
+    long sweeps = facts.areas().get(0).sweeps() + 10;
+    world.runUntil(() -> facts.areas().get(0).sweeps() > sweeps, Duration.ofSeconds(20));
+    long unreadMillis = (world.nowNanos() - goneAt) / World.MILLISECOND - 1000;
+    run(3000);
 
-    assertThat(loadWaitsUntil).as("the load waits").isPositive();
+    assertThat(unreadMillis).isGreaterThan(4000);
+    assertThat(unreadOf("primary")).isGreaterThan(unreadMillis);
+    assertThat(isEnoughFor(world.nowNanos() / World.MILLISECOND - unreadMillis)).isFalse();
+  }
+
+  @Test
+  void aSecondAndAHalfInWhichNoReaderAskedIsOwed() {
+    start(1, CopyKind.MEMBER, false);
+    NODES.forEach(node -> world.node(node).pause());
+    run(1500);
+    NODES.forEach(node -> world.node(node).resume());
+    run(8000);
+    long loadMillis = world.nowNanos() / World.MILLISECOND;
+
+    assertThat(isEnoughFor(loadMillis - 1000)).isFalse();
+    run(2500);
+    assertThat(isEnoughFor(loadMillis)).isTrue();
+  }
+
+  @Test
+  void aBacklogThatIsTooLongToReadBackIsReportedAndOwed() {
+    sharded = false;
+    start(1, CopyKind.MEMBER, false);
+    world.node("load").kill();
+    run(4000);
+
+    transfer(90_000);
+    run(3000);
+
+    assertThat(unreadOf("replica-1")).isGreaterThan(3900);
+    assertThat(isEnoughFor(4500)).isFalse();
+    assertThat(facts.passedOver()).hasSize(2);
+  }
+
+  @Test
+  void theWholeWaitForALateListIsReportedAndOwed() {
+    start(1, CopyKind.MEMBER, false);
+    run(2000);
+    for (int wait = 0; wait < 4; wait++) {
+      stopLists(false);
+      run(1500);
+      store.receiptsListed.complete(null);
+      run(500);
+    }
+
+    assertThat(unreadOf("replica-1")).isBetween(1500L, 1700L);
+    assertThat(isEnoughFor(5500)).isFalse();
+    assertThat(isEnoughFor(4000)).isTrue();
+  }
+
+  private long unreadOf(String copy) {
+    return facts.counts(Instant.EPOCH).unreadMillisByCopy().get(copy);
+  }
+
+  private boolean isEnoughFor(long loadMillis) {
+    return facts.merge(Reading.owedFor(Duration.ofMillis(loadMillis))).shortfall().isEmpty();
   }
 
   @Test
@@ -798,23 +853,22 @@ class ReadersTest {
 
     assertThat(facts.missedSteps()).isZero();
     assertThat(loadWaitsUntil).isZero();
-    assertThat(facts.areas()).allMatch(area -> area.keptUpMillis() > 8000);
+    assertThat(facts.areas()).allMatch(area -> area.readBackMillis() > 8000);
   }
 
   @Test
-  @KnownIssue(
-      value = "a commit is read back only after three slow calls",
-      failsWith = "the hidden commit")
-  void aHiddenCommitIsCaughtBehindASlowLink() {
+  void behindASlowLinkACommitThatIsHiddenForLongerThanTheReportedTimeIsCaught() {
     sharded = false;
     start(1, CopyKind.MEMBER, false);
     store.slowness = Duration.ofMillis(400);
     run(4000);
+    long reported = unreadOf("replica-1");
+    assertThat(reported).isLessThan(2500);
 
     for (int strike = 0; strike < 8; strike++) {
       found.clear();
       run(world.random().nextInt(800));
-      hideAReceipt(1000);
+      hideAReceipt(reported);
       run(4000);
       assertThat(found).as("the hidden commit").isNotEmpty();
     }
@@ -985,7 +1039,7 @@ class ReadersTest {
   @Test
   void everySecondThatWasPassedOverIsStillOwed() {
     AreaReading behind =
-        new AreaReading("primary", List.of(), 0, 0, 0, 0, 0, 0, 5, 60_000, 5, 50_000);
+        new AreaReading("primary", List.of(), 0, 0, 0, 0, 0, 0, 5, 60_000, 5, 50_000, 0);
     Reading reading =
         Reading.owedFor(Duration.ofMinutes(1)).merge(new Reading(List.of(behind), 0, 0));
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class ReadingTest {
   private static AreaReading swept(String copy, long loadedMillis, long... times) {
     AreaReading area =
-        new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0, loadedMillis, 0, 60_000);
+        new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0, loadedMillis, 0, 60_000, 0);
     for (long at : times) {
       area =
           area.merge(
@@ -30,6 +31,7 @@ class ReadingTest {
                   List.of(new AreaReading.Stretch(at, at, 0)),
                   0,
                   at,
+                  0,
                   0,
                   0,
                   0,
@@ -88,7 +90,7 @@ class ReadingTest {
   @Test
   void theTimeBeforeTheFirstSweepAndAfterTheLastCounts() {
     assertThat(swept("a", 0, 900, 940).longestUnreadMillis(200)).isEqualTo(700);
-    AreaReading asking = new AreaReading("a", List.of(), 0, 3000, 0, 0, 0, 0, 0, 0, 0, 0);
+    AreaReading asking = new AreaReading("a", List.of(), 0, 3000, 0, 0, 0, 0, 0, 0, 0, 0, 0);
     assertThat(swept("a", 0, 900, 940).merge(asking).longestUnreadMillis(200)).isEqualTo(2060);
   }
 
@@ -120,18 +122,43 @@ class ReadingTest {
   @Test
   void aChangeThatWasNoticedAndNeverJudgedIsCountedWhereverItWasDropped() {
     Reading reading =
-        new Reading(List.of(new AreaReading("a", List.of(), 0, 0, 0, 0, 2, 10, 0, 0, 0, 0)), 0, 0);
+        new Reading(
+            List.of(new AreaReading("a", List.of(), 0, 0, 0, 0, 2, 10, 0, 0, 0, 0, 0)), 0, 0);
     assertThat(reading.merge(reading.judging(7)).counts(Instant.EPOCH).notJudged())
         .isEqualTo(2 + 3);
   }
 
   @Test
-  void aPassNeedsReadersThatKeptUpWithAllOfThePlannedLoadThatTheyCanHaveToldOf() {
-    assertThat(doubts(60_000, behind(0, 0, 58_000))).isEmpty();
-    assertThat(doubts(60_000, swept("b", 60_000), behind(0, 0, 57_999)))
-        .extracting(Reason::text)
-        .containsExactly(
-            "Under load, a partition of a had a reader that kept up for 57,999 ms, and a pass needs 58,000.");
+  void aPassNeedsReadersThatKeptUpWithAllOfThePlannedLoad() {
+    assertThat(ofAMinute(behind(0, 0, 60_000)).shortfall()).isEmpty();
+    assertThat(ofAMinute(swept("b", 60_000), behind(0, 0, 59_999)).shortfall().map(Reason::text))
+        .contains(
+            "Under load, a partition of a had a reader that kept up for 59,999 ms, and a pass needs 60,000.");
+    assertThat(ofAMinute(swept("b", 14_999)).shortfall()).isPresent();
+  }
+
+  @Test
+  void timeThatWasWithdrawnIsOwedAgainAndASecondOfItIsNamed() {
+    assertThat(ofAMinute(withdrawn(1000)).shortfall()).isEmpty();
+    assertThat(ofAMinute(withdrawn(1001)).shortfall()).isPresent();
+    assertThat(ofAMinute(withdrawn(999)).passedOver()).isEmpty();
+    assertThat(ofAMinute(withdrawn(1000)).passedOver()).hasSize(1);
+  }
+
+  @Test
+  void eachCopyHasTheLongestTimeUnreadOfItsOwnAreas() {
+    Reading reading = ofAMinute(swept("a", 0, 70), swept("b", 0, 900), swept("a", 0, 40));
+
+    assertThat(reading.counts(Instant.EPOCH).unreadMillisByCopy())
+        .isEqualTo(Map.of("a", 70L, "b", 900L));
+  }
+
+  private static Reading ofAMinute(AreaReading... areas) {
+    return Reading.owedFor(Duration.ofMinutes(1)).merge(new Reading(List.of(areas), 0, 0));
+  }
+
+  private static AreaReading withdrawn(long millis) {
+    return new AreaReading("a", List.of(), 0, 0, 0, 0, 0, 0, 0, 60_000, 0, 61_000, millis);
   }
 
   @Test
@@ -151,6 +178,6 @@ class ReadingTest {
 
   private static AreaReading behind(long lateSteps, long missedSteps, long keptUpMillis) {
     return new AreaReading(
-        "a", List.of(), 0, 0, 0, 0, 0, 0, lateSteps, 60_000, missedSteps, keptUpMillis);
+        "a", List.of(), 0, 0, 0, 0, 0, 0, lateSteps, 60_000, missedSteps, keptUpMillis, 0);
   }
 }

@@ -39,6 +39,9 @@ public final class Scope {
     lines.add(new Line("checks", checks(report)));
     if (report.reads() != null && report.reads().checked() > 0) {
       lines.add(new Line("reads", reads(report.reads())));
+      if (!report.reads().unreadMillisByCopy().isEmpty()) {
+        lines.add(new Line("unread", unread(report.reads())));
+      }
     }
     return lines;
   }
@@ -108,6 +111,13 @@ public final class Scope {
             reads.notJudged() == 0 ? "" : ", " + Words.count(reads.notJudged()) + " not judged",
             Words.count(reads.longestUnreadMillis()),
             reads.longestUnreadCopy());
+  }
+
+  private static String unread(ReadCounts reads) {
+    return reads.unreadMillisByCopy().entrySet().stream()
+        .map(copy -> "%s ms on %s".formatted(Words.count(copy.getValue()), copy.getKey()))
+        .collect(
+            Collectors.joining(", ", "at most ", "; a wrong read that was briefer can be missed"));
   }
 
   private static String checks(Report report) {

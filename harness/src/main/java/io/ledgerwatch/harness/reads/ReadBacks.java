@@ -1,0 +1,69 @@
+package io.ledgerwatch.harness.reads;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+
+/**
+ * The steps through a copy's history whose rows are being read back. Their answers come in any
+ * order, and a step counts as read only once it and all earlier steps have ended.
+ */
+final class ReadBacks {
+  private static final class Step {
+    final long askedAt;
+    final boolean hasCommits;
+    int unanswered;
+    boolean whole = true;
+
+    Step(long askedAt, boolean hasCommits, int partitions) {
+      this.askedAt = askedAt;
+      this.hasCommits = hasCommits;
+      unanswered = partitions;
+    }
+  }
+
+  private final Sweeps sweeps;
+  private final Deque<Step> steps = new ArrayDeque<>();
+
+  /** Whether commits were passed over, and none has been read back since. */
+  private boolean passedOver;
+
+  ReadBacks(Sweeps sweeps) {
+    this.sweeps = sweeps;
+  }
+
+  /**
+   * Adds a step. The result must be told once for each partition whether its rows were read back.
+   *
+   * @param askedAt when the reader asked for the position at which the step ends
+   */
+  Consumer<Boolean> add(long askedAt, boolean hasCommits, int partitions) {
+    Step step = new Step(askedAt, hasCommits, partitions);
+    steps.add(step);
+    return given -> {
+      step.unanswered--;
+      step.whole &= given;
+      while (!steps.isEmpty() && steps.element().unanswered == 0) {
+        count(steps.remove());
+      }
+    };
+  }
+
+  /** Notes that some commits will never be read back, so the load owes their time again. */
+  void passOver() {
+    passedOver = true;
+    sweeps.withdraw();
+  }
+
+  private void count(Step step) {
+    if (!step.whole) {
+      passOver();
+    } else if (step.hasCommits) {
+      passedOver = false;
+      sweeps.confirm();
+    }
+    if (!passedOver) {
+      sweeps.covered(step.askedAt);
+    }
+  }
+}
