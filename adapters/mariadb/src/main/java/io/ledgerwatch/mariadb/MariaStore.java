@@ -85,6 +85,9 @@ final class MariaStore implements Store {
         session.addAll(cluster.session(Arrangement.Purpose.AUDIT));
       }
       Connections connections = server.forTransactions(READ_LIMIT, IDLE_LIMIT, session);
+      if (history == CopyKind.History.NONE && server.options().atomic()) {
+        connections.watchForABalancer(System::nanoTime);
+      }
       copies.put(
           name,
           new Copy(
@@ -147,8 +150,9 @@ final class MariaStore implements Store {
     return copy.reads.call(
         () ->
             kind.history() == CopyKind.History.NONE
-                ? copy.connections.call(
-                    on -> ServerTokens.of(on, copy.connections, database, List.of()))
+                ? copy.connections.stateOfTheEndpoint(
+                    copy.connections.call(
+                        on -> ServerTokens.of(on, copy.connections, database, List.of())))
                 : copy.binlog.state());
   }
 

@@ -65,6 +65,9 @@ final class PostgresStore implements Store {
     members = new Members(settings);
     for (PostgresServer server : members.servers()) {
       String name = BlockingStore.copyName(copies.size());
+      if (kind.downstream() && kind.atomic() && kind.history() == CopyKind.History.NONE) {
+        server.reads().watchForABalancer(System::nanoTime);
+      }
       copies.put(
           name,
           new Copy(
@@ -132,7 +135,9 @@ final class PostgresStore implements Store {
   public CompletableFuture<CopyState> state(String name) {
     Copy copy = copy(name);
     CompletableFuture<CopyState> own = copy.questions.call(() -> Continuity.of(copy.server));
-    return kind.history() == CopyKind.History.NONE ? own : own.thenCompose(this::withHistory);
+    return kind.history() == CopyKind.History.NONE
+        ? own.thenApply(copy.server.reads()::stateOfTheEndpoint)
+        : own.thenCompose(this::withHistory);
   }
 
   /** While there is no primary, a standby cannot tell which history will go on. */

@@ -1,5 +1,6 @@
 package io.ledgerwatch.sql;
 
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Answerers;
 import java.sql.Connection;
@@ -25,6 +26,9 @@ public final class Connections implements AutoCloseable {
   /** The SQLSTATEs of a missing schema, and of a missing table on PostgreSQL and on MariaDB. */
   private static final Set<String> NO_TABLES = Set.of("3F000", "42P01", "42S02");
 
+  /** Every process gives this same state, whichever server its question reached. */
+  private static final CopyState BALANCER = new CopyState("balancer", "", "", 0);
+
   private final String server;
   private final Opener opener;
   private final Deque<Idle> idle = new ArrayDeque<>();
@@ -34,6 +38,7 @@ public final class Connections implements AutoCloseable {
   /** The open connections that may be kept. */
   private final Set<Connection> current = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  private @Nullable BalancerWatch balancer;
   private boolean closed;
   private long keptNanos = Long.MAX_VALUE;
   private LongSupplier nanoTime = () -> 0;
@@ -69,6 +74,22 @@ public final class Connections implements AutoCloseable {
     return this;
   }
 
+  /**
+   * For an endpoint that is said to be one copy, and may be a balancer: now and then a call gets a
+   * new connection in place of a kept one, so that it meets the servers that a new client meets.
+   */
+  public synchronized void watchForABalancer(LongSupplier clock) {
+    balancer = new BalancerWatch(clock);
+  }
+
+  /**
+   * The state of the endpoint, given that of the server which answered. While a watched endpoint
+   * balances, a change of server is no restart, and so excuses no read that goes back.
+   */
+  public synchronized CopyState stateOfTheEndpoint(CopyState ofOneServer) {
+    return balancer != null && balancer.isBalancing() ? BALANCER : ofOneServer;
+  }
+
   /** Does the work, or throws a {@link StoreException} whose cause is the driver's exception. */
   public <T extends @Nullable Object> T call(Work<T> work) {
     Connection connection = take();
@@ -90,6 +111,10 @@ public final class Connections implements AutoCloseable {
       discard(old);
     }
     Connection kept = poll();
+    if (kept != null && isToBeReplaced()) {
+      giveBack(kept, false);
+      kept = null;
+    }
     try {
       return kept == null ? open() : kept;
     } catch (SQLException e) {
@@ -158,10 +183,17 @@ public final class Connections implements AutoCloseable {
         others = takeIdle();
         current.clear();
       }
+      if (balancer != null) {
+        balancer.reached(who);
+      }
       current.add(connection);
     }
     others.forEach(Connections::discard);
     return connection;
+  }
+
+  private synchronized boolean isToBeReplaced() {
+    return balancer != null && balancer.takeTurn();
   }
 
   private synchronized @Nullable Connection poll() {

@@ -2,12 +2,15 @@ package io.ledgerwatch.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.CopyState;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
@@ -58,6 +61,50 @@ class ConnectionsTest {
 
     nanos[0] += 10;
     assertThat(connections.take()).isNotSameAs(first);
+  }
+
+  @Test
+  void oneCallerMeetsEveryServerOfAWatchedBalancerAndAllAreOneLife() {
+    assertThat(callsThrough(List.of("a", "b", "a", "b"), 100)).containsExactly("a", "b", "a", "b");
+
+    CopyState state = connections.stateOfTheEndpoint(stateOf("a"));
+    assertThat(state).isEqualTo(connections.stateOfTheEndpoint(stateOf("b")));
+    assertThat(state.life()).isNotEmpty();
+    assertThat(state.mayGoBack()).isFalse();
+  }
+
+  @Test
+  void failoversBehindAWatchedEndpointRemainChangesOfLife() {
+    List<String> reached = new ArrayList<>();
+    List.of("a", "b", "a", "b", "a").forEach(one -> reached.addAll(Collections.nCopies(8, one)));
+
+    callsThrough(reached, 2000);
+
+    assertThat(connections.stateOfTheEndpoint(stateOf("a"))).isEqualTo(stateOf("a"));
+  }
+
+  @Test
+  void aWatchedEndpointThatKeepsToOneServerGetsANewConnectionEveryTwoSeconds() {
+    callsThrough(Collections.nCopies(100, "a"), 100);
+
+    assertThat(100 - servers.size()).as("connections in ten seconds").isEqualTo(16 + 4);
+  }
+
+  /** Makes as many calls as there are servers for new connections, and says who answered. */
+  private List<String> callsThrough(List<String> reached, long apartMillis) {
+    long[] nanos = {0};
+    servers.addAll(reached);
+    connections.watchForABalancer(() -> nanos[0]);
+    List<String> answered = new ArrayList<>();
+    while (answered.size() < reached.size()) {
+      answered.add(connections.call(Object::toString));
+      nanos[0] += Duration.ofMillis(apartMillis).toNanos();
+    }
+    return answered;
+  }
+
+  private static CopyState stateOf(String server) {
+    return new CopyState(server, server, "", 0, true);
   }
 
   /** A connection that answers any query with one row: its server's name. */
