@@ -16,6 +16,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Copies off the chain](copies-off-the-chain.md) | A copy that shows no more heartbeats is read as it is now. | |
 | [Grouping by flow](grouping-by-flow.md) | Anomalies join across copies only where the same error was carried. | |
 | [Reads are owed](reads-are-owed.md) | Reading is a fact, sliced by the measured load. | |
+| [Read means read back](read-means-read-back.md) | Unread time runs to the read-back, and time that was passed over is withdrawn. | |
 | [Both paths](both-paths.md) | A SQL table is read by its index and by a scan, in one transaction. | |
 | [Values never had](values-never-had.md) | A follower in no known order fails for a value that the store never had. | |
 | [The audit sets the pace](pace.md) | Load is granted by the audit's progress, and the leader reads no rows. | |

@@ -15,3 +15,19 @@ One endpoint before two standbys, one of them behind, gave a `wrong-read`. The c
 etcd and MongoDB manage their own connections. There [every answer's server is noted](bugs/balancer-unnoticed.md).
 
 Tests: `ConnectionsTest`, `MembersTest`.
+
+## A follower behind a balancer
+
+HAProxy over two standbys, one of them 2 s late, was listed as an atomic follower. A plain client's reads kept going back, and the run passed. There were two causes. Each process kept its connections, and so read one server. And where it met a second server, `mayGoBack` excused the read.
+
+| option | verdict |
+|---|---|
+| Refuse it, as for a member | A balancer is what the user's clients read, and one that never goes back is sound. |
+| Judge every read once a server has come back | A proxy with an active and a spare server shows that after two failovers, so a sound set-up would fail. |
+| Take the kept connections in turn | A connection that is left on the old server after a failover would go back, where no new client does. |
+| Open new connections, and count the changes of server among the last 16 | Chosen. Three changes give the endpoint one life, and the readers' usual rule does the rest. |
+
+A process opens a connection every 100 ms until 16 in a row have reached one server, and then one every 2 s. The case above now fails within a second of load. A balancer that sends all of one host's connections to one server is not seen, and that host's clients do not see it either.
+etcd and MongoDB are read at a position, so a lower newest position makes none of their reads wrong.
+
+Tests: `ConnectionsTest`, `BalancedFollowerTest`.

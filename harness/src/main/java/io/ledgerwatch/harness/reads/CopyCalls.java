@@ -105,6 +105,12 @@ record CopyCalls(Store store, String copy, List<KeyRange> partitions) {
                                 && later.equals(shown.get(2))));
   }
 
+  /** How many heartbeats were committed after one position and through another. */
+  CompletableFuture<Long> heartbeatsBetween(long after, long through) {
+    return heartbeatAt(after)
+        .thenCombine(heartbeatAt(through), (first, last) -> last.ordinal() - first.ordinal());
+  }
+
   private CompletableFuture<Heartbeat> heartbeatAt(long position) {
     return read(position, new long[] {Heartbeat.KEY})
         .thenApply(rows -> Heartbeat.read(rows.values(), 0));

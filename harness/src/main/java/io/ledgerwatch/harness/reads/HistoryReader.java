@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ final class HistoryReader implements Reader {
 
   /** A step that takes no longer than so many small calls is slow only as its copy or link is. */
   private static final int CALLS_IN_A_STEP = 8;
+
+  /** The longest that the lead auditor waits between two heartbeats. */
+  private static final long HEARTBEAT_MILLIS = 500;
 
   /** A step that had more than a heartbeat. */
   private record Step(long after, long at) {}
@@ -126,7 +130,7 @@ final class HistoryReader implements Reader {
   @Override
   public void anotherIsAt(long theirs) {
     if (theirs > Math.max(position, anotherAt)) {
-      sweeps.confirm();
+      sweeps.confirm(loop.nanoTime());
     }
     anotherAt = theirs;
   }
@@ -295,7 +299,10 @@ final class HistoryReader implements Reader {
     listed.forEach(pages -> pages.forEach(receipts::take));
     position = through;
     steppedAt = loop.nanoTime();
-    boolean readAll = true;
+    boolean readAll = listed.stream().allMatch(pages -> CopyCalls.count(pages) < most);
+    if (!readAll) {
+      passOverABacklog(after, through);
+    }
     Consumer<Boolean> readBack = readBacks.add(askedAt, after < through, partitions.size());
     for (int i = 0; i < partitions.size(); i++) {
       PartitionReader partition = partitions.get(i);
@@ -304,8 +311,6 @@ final class HistoryReader implements Reader {
       // A list that was cut does not say what any row holds at its end.
       if (CopyCalls.count(listed.get(i)) >= most) {
         partition.forget();
-        readAll = false;
-        sweeps.passedOverABacklog();
         readBack.accept(false);
       } else {
         partition.listed(listed.get(i), after, through, whole, readBack);
@@ -314,10 +319,17 @@ final class HistoryReader implements Reader {
         sweeps.read(i, 0);
       }
     }
-    if (!readAll) {
-      sweeps.late();
-    }
     return readAll;
+  }
+
+  /** The heartbeats in a backlog tell for how long the load ran to make it. */
+  private void passOverABacklog(long after, long through) {
+    sweeps.late();
+    LongConsumer lasted = sweeps.passedOverABacklog();
+    loop.when(
+        copy.heartbeatsBetween(after, through),
+        (heartbeats, failure) ->
+            lasted.accept(failure == null ? heartbeats * HEARTBEAT_MILLIS : 0));
   }
 
   /** Skips commits that no reader is known to have read. */

@@ -60,7 +60,7 @@ final class ReadBacks {
       passOver();
     } else if (step.hasCommits) {
       passedOver = false;
-      sweeps.confirm();
+      sweeps.confirm(step.askedAt);
     }
     if (!passedOver) {
       sweeps.covered(step.askedAt);

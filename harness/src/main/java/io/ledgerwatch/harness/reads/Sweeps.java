@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /** Adds one node's reads of an area to what it has heard of the others'. */
@@ -73,7 +74,7 @@ final class Sweeps {
   /** Notes that it is this node's turn from now on. */
   void begin() {
     sweptAt = nanoTime.getAsLong();
-    confirm();
+    confirm(sweptAt);
   }
 
   /** Notes that all that the copy showed at this time has now been read. */
@@ -82,10 +83,11 @@ final class Sweeps {
     hasCovered = true;
   }
 
-  /** Notes that new commits have been read back, so the time counted so far stands. */
-  void confirm() {
+  /** Notes that the commits which were new at this time are read back, so earlier time stands. */
+  void confirm(long nanos) {
     atLastReadBack = known;
-    unconfirmedMillis = 0;
+    long since = TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong() - nanos);
+    unconfirmedMillis = Math.min(unconfirmedMillis, since);
   }
 
   /**
@@ -95,16 +97,25 @@ final class Sweeps {
   void withdraw() {
     long total = atLastReadBack.withdrawnMillis() + unconfirmedMillis;
     add(Map.of(Count.WITHDRAWN_MILLIS, Math.max(0, total - known.withdrawnMillis())));
-    confirm();
+    confirm(nanoTime.getAsLong());
   }
 
   /**
    * Notes that the copy has shown more commits at once than are read back. Sweeps went on while
    * that backlog grew, so no gap between them shows for how long its commits went unread.
+   *
+   * @return takes the longest time that the load can have needed for it, once that is known. That
+   *     is more than the reader has waited, if the copy had been falling behind for longer
    */
-  void passedOverABacklog() {
-    learn(AreaReading.unreadFor(known.copy(), unconfirmedMillis));
+  LongConsumer passedOverABacklog() {
+    long waited = unconfirmedMillis;
+    learn(AreaReading.unreadFor(known.copy(), waited));
     withdraw();
+    return millis -> {
+      long more = Math.max(0, Math.min(millis - waited, known.readBackMillis()));
+      learn(AreaReading.unreadFor(known.copy(), waited + more));
+      add(Map.of(Count.WITHDRAWN_MILLIS, more));
+    };
   }
 
   /** Notes that it is another node's turn, which counts the time itself. */

@@ -780,6 +780,22 @@ class ReadersTest {
   }
 
   @Test
+  void theHeartbeatsInABacklogTellItsLengthIfTheCopyNeverStoodStill() {
+    sharded = false;
+    start(1, CopyKind.MEMBER, false);
+    store.commit(Map.of(Heartbeat.KEY, new Heartbeat(1, 1, 1).bytes()));
+    run(6000);
+
+    transfer(90_000);
+    store.commit(Map.of(Heartbeat.KEY, new Heartbeat(11, 1, 1).bytes()));
+    run(1000);
+
+    assertThat(unreadOf("replica-1")).isEqualTo(5000);
+    assertThat(isEnoughFor(3500)).isFalse();
+    assertThat(isEnoughFor(2000)).isTrue();
+  }
+
+  @Test
   void theWholeWaitForALateListIsReportedAndOwed() {
     start(1, CopyKind.MEMBER, false);
     run(2000);
