@@ -25,6 +25,8 @@ A reader cannot know that a wait will be too long until it is. These options wer
 
 A backlog that is too long to read back is withdrawn for the time since the copy last showed a commit. That is too little for a copy that falls behind slowly and then catches up at once. Dividing the backlog by the measured rate was rejected, because a reader that measured during a pause would withdraw the whole run. So the heartbeats in the backlog are counted, at half a second each.
 
+Time was at first withdrawn for history that the copy had dropped too. A copy that was reseeded for nearly all of a run then passed, because the longer load made up more than half of the transfers. That time now only shows in the figure.
+
 The difference of the two can fall. So the leader judges it once, as it ends the load, and the verdict does not judge it again: a copy that came back during the close would otherwise spoil a sound run that can no longer make the time up.
 
 This catches no more faults than before. It claims less, and the load runs longer.

@@ -244,7 +244,9 @@ final class HistoryReader implements Reader {
           } else {
             fail();
             if (CopyCalls.isCollected(failure)) {
-              passOverTo(newest);
+              // The audit has its own rules for lost history, which more load must not water down.
+              readBacks.passOver();
+              skipTo(newest);
             }
           }
         });
@@ -332,8 +334,9 @@ final class HistoryReader implements Reader {
             lasted.accept(failure == null ? heartbeats * HEARTBEAT_MILLIS : 0));
   }
 
-  /** Skips commits that no reader is known to have read. */
+  /** Skips commits that no reader is known to have read, so the load owes their time again. */
   private void passOverTo(long newest) {
+    sweeps.withdraw();
     readBacks.passOver();
     skipTo(newest);
   }

@@ -49,15 +49,15 @@ final class ReadBacks {
     };
   }
 
-  /** Notes that some commits will never be read back, so the load owes their time again. */
+  /** Notes that some commits will never be read back, so the copy is unread until later ones are. */
   void passOver() {
     passedOver = true;
-    sweeps.withdraw();
   }
 
   private void count(Step step) {
     if (!step.whole) {
       passOver();
+      sweeps.withdraw();
     } else if (step.hasCommits) {
       passedOver = false;
       sweeps.confirm(step.askedAt);
