@@ -49,7 +49,9 @@ final class ReadBacks {
     };
   }
 
-  /** Notes that some commits will never be read back, so the copy is unread until later ones are. */
+  /**
+   * Notes that some commits will never be read back, so the copy is unread until later ones are.
+   */
   void passOver() {
     passedOver = true;
   }
