@@ -181,6 +181,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 - [PostgreSQL itself confines a setup and its ledger](postgresql-ledger-role.md)
 - [Are the changed tests still strict?](review-of-changed-tests.md)
 - [A read that looks wrong is a saved suspicion](suspicions.md)
+- [A campaign draws ingredients](ingredients.md)
 - [What a run owes](what-a-run-owes.md)
 
 ## Bugs

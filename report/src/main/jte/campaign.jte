@@ -35,11 +35,16 @@
     <p>${first.text()}</p>
     <p class="aside">First found after ${Words.span(first.atMillis())}. To cut it down, in this folder:</p>
     <pre>ledgerwatch shrink ${first.name()} --out ${first.name()}-small</pre>
-    <p>
-    @for(var run : failure.getValue())
-      <a href="${run.name()}/report.html">${run.name()}</a>
-    @endfor
-    </p>
+    @for(var group : page.byIngredient(failure.getValue()).entrySet())
+<p>
+@if(!group.getKey().isEmpty())
+With <strong>${group.getKey()}</strong>, in ${Words.count(group.getValue().size())} of the ${Words.count(page.having(group.getKey()).size())} runs that had it:
+@endif
+@for(var run : group.getValue())
+<a href="${run.name()}/report.html">${run.name()}</a>
+@endfor
+</p>
+@endfor
   </section>
 @endfor
 @if(!page.earlier().isEmpty())
@@ -68,8 +73,28 @@
       </tr>
     @endfor
   </table>
-  @if(!page.leftOut().isEmpty())
-    <h3>Not drawn</h3>
+@if(!page.ingredients().isEmpty())
+<h2>Ingredients covered</h2>
+<table id="ingredients">
+<tr><th>ingredient</th><th class="number">times</th><th class="number">runs</th><th class="number">that failed</th></tr>
+@for(var name : page.ingredients())
+!{var runs = page.having(name);}
+@if(!runs.isEmpty())
+<tr>
+<td>${name}</td>
+<td class="number">${Words.count(runs.stream().mapToLong(run -> run.ingredients().getOrDefault(name, 0L)).sum())}</td>
+<td class="number">${Words.count(runs.size())}</td>
+<td class="number">${Words.count(runs.stream().filter(run -> run.verdict() == Verdict.FAIL).count())}</td>
+</tr>
+@endif
+@endfor
+</table>
+@if(!page.untested().isEmpty())
+<p id="untested"><strong>No coverage.</strong> No seed drew these, or they never worked: ${String.join(", ", page.untested())}.</p>
+@endif
+@endif
+@if(!page.leftOut().isEmpty())
+<h3>Not drawn</h3>
     <ul>
     @for(var why : page.leftOut())
       <li>${why}</li>
@@ -86,13 +111,13 @@
         <td style="white-space: nowrap">@if(!page.kept().contains(run.name()))${run.name()}@else<a href="${run.name()}/report.html">${run.name()}</a>@endif</td>
         <td>${Words.name(run.verdict())}</td>
         <td class="number">${Words.count(run.elections())}</td>
-        <td>${run.text()}@for(var missed : run.missedObjectives())<br><strong>Missed ${missed}</strong>@endfor</td>
+        <td>${run.text()}@if(!run.ingredients().isEmpty())<br><span class="aside">${String.join(", ", run.ingredients().keySet())}</span>@endif@for(var missed : run.missedObjectives())<br><strong>Missed ${missed}</strong>@endfor</td>
       </tr>
     @endfor
   </table>
 </section>
 <section>
-  <details><summary>The plan, before faults were drawn</summary><pre>${page.plan()}</pre></details>
+  <details><summary>The plan, before anything was drawn</summary><pre>${page.plan()}</pre></details>
 </section>
 </main>
 </body>

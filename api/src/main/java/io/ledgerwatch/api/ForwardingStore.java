@@ -1,6 +1,7 @@
 package io.ledgerwatch.api;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -81,6 +82,11 @@ public class ForwardingStore implements Store {
   @Override
   public boolean takesChains() {
     return inner.takesChains();
+  }
+
+  @Override
+  public Map<String, IngredientSupport.Count> spellingCounts() {
+    return inner.spellingCounts();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.ledgerwatch.api;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -88,6 +89,11 @@ public interface Store extends AutoCloseable {
    */
   default boolean takesChains() {
     return false;
+  }
+
+  /** For each spelling, how the transfers that this connection wrote with it have ended. */
+  default Map<String, IngredientSupport.Count> spellingCounts() {
+    return Map.of();
   }
 
   /** The copies' own record of changes. Without it, a run gets the snapshot checks only. */

@@ -164,6 +164,11 @@ public interface StoreAdapter {
     return List.of();
   }
 
+  /** Present if it can run the statements of {@link StoreSettings#ingredients}. */
+  default Optional<IngredientSupport> ingredients() {
+    return Optional.empty();
+  }
+
   /** A way to start a throwaway cluster, for plans that give no endpoints. */
   default Optional<LocalCluster> localCluster() {
     return Optional.empty();

@@ -14,6 +14,7 @@ import java.util.TreeMap;
  *     plan's {@code write_endpoint}, and its {@code setup} as an absolute path
  * @param settings the plan's {@code [store.settings]}: server settings of a throwaway cluster
  * @param layout what is behind the endpoints, if they are routers
+ * @param ingredients the spellings, shapes and upkeep jobs of this run
  */
 public record StoreSettings(
     List<String> endpoints,
@@ -22,7 +23,20 @@ public record StoreSettings(
     Map<String, String> options,
     Map<String, String> settings,
     Style style,
-    ShardLayout layout) {
+    ShardLayout layout,
+    List<Ingredient> ingredients) {
+
+  /** With no ingredients. */
+  public StoreSettings(
+      List<String> endpoints,
+      String prefix,
+      boolean owned,
+      Map<String, String> options,
+      Map<String, String> settings,
+      Style style,
+      ShardLayout layout) {
+    this(endpoints, prefix, owned, options, settings, style, layout, List.of());
+  }
 
   public StoreSettings(
       List<String> endpoints,
@@ -43,11 +57,16 @@ public record StoreSettings(
   public StoreSettings withOptions(Map<String, String> more) {
     Map<String, String> all = new TreeMap<>(options);
     all.putAll(more);
-    return new StoreSettings(endpoints, prefix, owned, all, settings, style, layout);
+    return new StoreSettings(endpoints, prefix, owned, all, settings, style, layout, ingredients);
+  }
+
+  public StoreSettings withIngredients(List<Ingredient> others) {
+    return new StoreSettings(endpoints, prefix, owned, options, settings, style, layout, others);
   }
 
   public StoreSettings with(ShardLayout behind) {
-    return new StoreSettings(endpoints, prefix, owned, options, settings, style, behind);
+    return new StoreSettings(
+        endpoints, prefix, owned, options, settings, style, behind, ingredients);
   }
 
   /** The same for some servers as a cluster of their own, such as one shard's members. */

@@ -93,6 +93,7 @@ class TrendCommandTest {
             "etcd",
             "seed = 1",
             List.of(),
+            List.of(),
             false,
             Charter.Stage.FINISHED);
     Files.writeString(

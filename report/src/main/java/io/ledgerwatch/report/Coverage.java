@@ -10,8 +10,26 @@ import org.jspecify.annotations.Nullable;
  * @param ledgerwatch the release that made the run, or empty in a report that does not say
  * @param members of a real store; the reference store has none
  */
-public record Coverage(String ledgerwatch, List<Member> members, List<Follower> followers) {
+public record Coverage(
+    String ledgerwatch,
+    List<Member> members,
+    List<Follower> followers,
+    List<IngredientUse> ingredients) {
   public static final Coverage UNKNOWN = new Coverage("", List.of(), List.of());
+
+  /** Of a run with no ingredients. */
+  public Coverage(String ledgerwatch, List<Member> members, List<Follower> followers) {
+    this(ledgerwatch, members, followers, List.of());
+  }
+
+  /**
+   * How much one ingredient was tested. One that has never worked is no coverage.
+   *
+   * @param worked a spelling's commits, or a job's completed runs; for any other kind, 1 once a
+   *     transfer has committed
+   * @param error the message of a late failure, or empty
+   */
+  public record IngredientUse(String name, String kind, long worked, long failed, String error) {}
 
   /**
    * One endpoint of a real store.

@@ -65,6 +65,12 @@ public final class Masking {
                 one ->
                     new Coverage.Follower(
                         one.copy(), one.fedBy(), one.endpoints().stream().map(sparing).toList()))
+            .toList(),
+        known.ingredients().stream()
+            .map(
+                one ->
+                    new Coverage.IngredientUse(
+                        one.name(), one.kind(), one.worked(), one.failed(), text(one.error())))
             .toList());
   }
 

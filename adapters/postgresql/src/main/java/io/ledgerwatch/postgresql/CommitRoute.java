@@ -25,6 +25,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 
 /** One way for commits to reach the primary, with threads and connections of its own. */
 final class CommitRoute implements AutoCloseable {
@@ -51,13 +53,15 @@ final class CommitRoute implements AutoCloseable {
   private final Members members;
   private final PostgresOptions options;
   private final Style style;
+  private final Spellings spellings;
   private final Writers commits;
   private final AtomicInteger lastPrimary = new AtomicInteger();
 
   /** For each server, in order. */
   private final List<Seats> commitSeats;
 
-  CommitRoute(Via via, Members members, PostgresOptions options, Style style) {
+  CommitRoute(Via via, Members members, PostgresOptions options, Style style, Spellings spellings) {
+    this.spellings = spellings;
     this.via = via;
     this.members = members;
     this.options = options;
@@ -83,10 +87,15 @@ final class CommitRoute implements AutoCloseable {
     }
     long deadline = System.nanoTime() + MAX_WAIT.toNanos();
     int size = tripSize(batch);
-    return CompletableFuture.allOf(
-            BatchSplitter.of(batch, size).stream()
-                .map(group -> commits.run(() -> send(batch, group, size, deadline, answers)))
-                .toArray(CompletableFuture<?>[]::new))
+    List<SpelledTransfer> spelled = spellings.transfersOf(batch);
+    // A spelled transfer adds differences, so it need not follow the one that it is chained to.
+    // Sent side by side, transfers on one account really meet in the server.
+    Stream<IntSupplier> trips =
+        spelled.isEmpty()
+            ? BatchSplitter.of(batch, size).stream()
+                .map(group -> () -> send(batch, group, size, deadline, answers))
+            : spelled.stream().map(one -> () -> send(one, answers));
+    return CompletableFuture.allOf(trips.map(commits::run).toArray(CompletableFuture<?>[]::new))
         .handle((done, failure) -> answers);
   }
 
@@ -124,9 +133,7 @@ final class CommitRoute implements AutoCloseable {
         : 0;
   }
 
-  /** Says how many were committed. */
-  private int send(
-      Transactions batch, List<Integer> group, int size, long deadline, Commits answers) {
+  private int primaryIndex() {
     int index =
         via == Via.POOLER
             ? members.findPrimary().orElse(lastPrimary.get())
@@ -134,6 +141,26 @@ final class CommitRoute implements AutoCloseable {
     if (lastPrimary.getAndSet(index) != index) {
       commits.startOver();
     }
+    return index;
+  }
+
+  /** Says how many were committed. */
+  private int send(SpelledTransfer transfer, Commits answers) {
+    int index = primaryIndex();
+    SchemaNames layout = members.servers().get(index).layout();
+    answers.sentTo(transfer.transaction(), index);
+    spellings.useNext(
+        spelling ->
+            commitSeats
+                .get(index)
+                .call(commits.size(), on -> transfer.send(on, spelling, layout, options, answers)));
+    return answers.status(transfer.transaction()) == Commits.Status.COMMITTED ? 1 : 0;
+  }
+
+  /** Says how many were committed. */
+  private int send(
+      Transactions batch, List<Integer> group, int size, long deadline, Commits answers) {
+    int index = primaryIndex();
     PostgresServer primary = members.servers().get(index);
     Seats seats = commitSeats.get(index);
     if (via != Via.POOLER) {

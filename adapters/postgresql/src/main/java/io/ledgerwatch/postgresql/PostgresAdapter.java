@@ -2,6 +2,7 @@ package io.ledgerwatch.postgresql;
 
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.Electing;
+import io.ledgerwatch.api.IngredientSupport;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.MemberInfo;
@@ -208,6 +209,11 @@ public final class PostgresAdapter implements StoreAdapter {
     try (SchemaClaim claim = new SchemaClaim(settings)) {
       return claim.remains();
     }
+  }
+
+  @Override
+  public Optional<IngredientSupport> ingredients() {
+    return Optional.of(new PostgresIngredients());
   }
 
   @Override

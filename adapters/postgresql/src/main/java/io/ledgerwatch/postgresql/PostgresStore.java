@@ -5,6 +5,7 @@ import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.Drops;
+import io.ledgerwatch.api.IngredientSupport.Count;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Mishaps;
@@ -76,7 +77,7 @@ final class PostgresStore implements Store {
               new Pool(name + "-snapshot", 8, PostgresServer.USUAL)));
     }
     applyErrors = new ApplyErrors(members.servers().get(0));
-    writer = new PrimaryWriter(members, options, settings.style());
+    writer = new PrimaryWriter(members, options, settings.style(), settings.ingredients());
     filler = new Filler(members);
     history = new WalHistory(members, !settings.owned());
     abandoned = new AbandonedWal(members);
@@ -102,6 +103,11 @@ final class PostgresStore implements Store {
   @Override
   public boolean takesChains() {
     return true;
+  }
+
+  @Override
+  public Map<String, Count> spellingCounts() {
+    return writer.spellingCounts();
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.ledgerwatch.postgresql;
 
 import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.Ingredient;
+import io.ledgerwatch.api.IngredientSupport.Count;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
@@ -13,6 +15,8 @@ import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.WriteEndpoint;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads for writing, and commits, on whichever member is the primary. */
@@ -20,22 +24,26 @@ final class PrimaryWriter implements AutoCloseable {
 
   private final Members members;
   private final Pool reads;
+  private final Spellings spellings;
 
   /** Heartbeats and fences must not wait behind transfers that a pooler or a ledger holds up. */
   private final CommitRoute own;
 
   private final CommitRoute transfers;
 
-  PrimaryWriter(Members members, PostgresOptions options, Style style) {
+  PrimaryWriter(
+      Members members, PostgresOptions options, Style style, List<Ingredient> ingredients) {
+    spellings = new Spellings(ingredients);
     this.members = members;
-    own = new CommitRoute(Via.OWN, members, options, style);
+    own = new CommitRoute(Via.OWN, members, options, style, spellings);
     transfers =
         options.transfersApart()
             ? new CommitRoute(
                 options.all().writeEndpoint().isPresent() ? Via.POOLER : Via.GUEST,
                 members,
                 options,
-                style)
+                style,
+                spellings)
             : own;
     reads = new Pool("read-latest", Math.max(2, options.inFlight() / 4), PostgresServer.QUICK);
   }
@@ -62,6 +70,10 @@ final class PrimaryWriter implements AutoCloseable {
 
   CompletableFuture<Commits> commit(Transactions batch) {
     return (WriteEndpoint.isFor(batch) ? transfers : own).commit(batch);
+  }
+
+  Map<String, Count> spellingCounts() {
+    return spellings.counts();
   }
 
   @Override

@@ -42,7 +42,7 @@ final class RoundTrip {
   private static final Set<String> LOGGED = ConcurrentHashMap.newKeySet();
 
   /** A conflict, a deadlock, a lock. The connection stays fit for use. */
-  private static final Set<String> CONFLICTS = Set.of("40001", "40P01", "55P03");
+  static final Set<String> CONFLICTS = Set.of("40001", "40P01", "55P03");
 
   /** A server that takes no writes, no such schema or procedure. */
   private static final Set<String> REFUSALS = Set.of("25006", "3F000", "42883");
@@ -163,7 +163,7 @@ final class RoundTrip {
   }
 
   /** A wait for a standby that is cancelled ends in success, with only a warning. */
-  private static boolean isWarned(@Nullable SQLWarning first) {
+  static boolean isWarned(@Nullable SQLWarning first) {
     for (SQLWarning each = first; each != null; each = each.getNextWarning()) {
       if (!(each instanceof PSQLWarning said
           && "exec_stmt_raise".equals(said.getServerErrorMessage().getRoutine()))) {
@@ -244,7 +244,7 @@ final class RoundTrip {
     return writes;
   }
 
-  private static @Nullable String text(Values values, int i) {
+  static @Nullable String text(Values values, int i) {
     return values.isAbsent(i)
         ? null
         : new String(values.array(), values.offset(i), values.length(i), UTF_8);

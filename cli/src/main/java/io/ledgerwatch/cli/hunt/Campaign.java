@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.hunt;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.view.CampaignPage;
@@ -26,7 +27,10 @@ import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a plan's store once for each seed, under drawn faults, and keeps one page about it all. */
+/**
+ * Runs a plan's store once for each seed, under drawn faults and ingredients, and keeps one page
+ * about it all.
+ */
 public final class Campaign {
   /**
    * How a campaign goes.
@@ -40,6 +44,7 @@ public final class Campaign {
   private final Plan base;
   private final Charter charter;
   private final FaultDraw draw;
+  private final IngredientDraw ingredients;
   private final Settings settings;
   private final Electorate electorate;
   private final List<RunResult> results = new ArrayList<>();
@@ -49,7 +54,8 @@ public final class Campaign {
   /** It outranks whatever goes wrong later, such as a disk that the failed runs have filled. */
   private volatile boolean failed;
 
-  public Campaign(Plan base, Seeds seeds, Set<String> also, Settings settings) {
+  public Campaign(PlanFile file, Seeds seeds, Set<String> also, Settings settings) {
+    base = file.plan();
     if (base.fleet() != null) {
       throw new UsageException(
           "campaign runs on this machine alone; take [fleet] out of the plan, and share the seeds with --part");
@@ -58,16 +64,18 @@ public final class Campaign {
       throw new UsageException(
           "--also: expected some of " + new TreeSet<>(Moves.ON_REQUEST) + ", not " + also);
     }
-    this.base = base;
+
     this.settings = settings;
-    charter = Charter.of(seeds, base, also);
+    ingredients = new IngredientDraw(file);
+    charter = Charter.of(seeds, base, also, ingredients.names());
     draw = new FaultDraw(base, also);
     electorate = Electorate.of(base.store());
   }
 
   /** Gives the exit status. */
   public int run(CampaignFolder out) throws IOException, InterruptedException, ExecutionException {
-    draw.leftOut().forEach(why -> System.err.println("not drawn: " + why));
+    Stream.concat(draw.leftOut().stream(), ingredients.leftOut().stream())
+        .forEach(why -> System.err.println("not drawn: " + why));
     show(out, Charter.Stage.UNFINISHED);
     PrimitiveIterator.OfLong unused = charter.seeds().stream().iterator();
     Callable<@Nullable Void> job =
@@ -132,7 +140,9 @@ public final class Campaign {
   }
 
   private void runSeed(long seed, CampaignFolder out) throws IOException, InterruptedException {
-    RunProcess run = new RunProcess(out.dir(), "seed-" + seed, draw.plan(seed, electorate.known()));
+    RunProcess run =
+        new RunProcess(
+            out.dir(), "seed-" + seed, draw.plan(ingredients.plan(seed), seed, electorate.known()));
     int status = run.execute();
     long millis = Duration.ofNanos(System.nanoTime() - startedAt).toMillis();
     Optional<Report> report = run.report();
@@ -187,7 +197,12 @@ public final class Campaign {
 
   private CampaignPage show(CampaignFolder out, Charter.Stage stage) throws IOException {
     List<String> leftOut =
-        Stream.concat(draw.leftOut().stream(), electorate.leftOut().stream()).toList();
+        Stream.of(
+                draw.leftOut().stream(),
+                electorate.leftOut().stream(),
+                ingredients.leftOut().stream())
+            .flatMap(each -> each)
+            .toList();
     return out.show(
         charter.with(charter.seeds(), leftOut, electorate.elects(), stage),
         results,

@@ -71,6 +71,7 @@ public record CampaignFolder(Path dir) {
         List.copyOf(results),
         earlier,
         charter.leftOut(),
+        charter.ingredients(),
         all,
         kept,
         charter.plan());

@@ -18,6 +18,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param identity the same for the parts of one campaign
  * @param plan before faults were drawn; empty for a test of Ledgerwatch itself
  * @param leftOut what could not be drawn, each with the reason
+ * @param ingredients those that a run can have
  * @param elects whether it must see an election
  */
 public record Charter(
@@ -26,6 +27,7 @@ public record Charter(
     String store,
     String plan,
     List<String> leftOut,
+    List<String> ingredients,
     boolean elects,
     Stage stage) {
   static final String FILE = "campaign.json";
@@ -40,16 +42,18 @@ public record Charter(
 
   /** That of a campaign with no plan. */
   public static Charter ofTrials(Seeds seeds) {
-    return new Charter(seeds, "", "Ledgerwatch itself", "", List.of(), false, Stage.UNFINISHED);
+    return new Charter(
+        seeds, "", "Ledgerwatch itself", "", List.of(), List.of(), false, Stage.UNFINISHED);
   }
 
-  static Charter of(Seeds seeds, Plan plan, Set<String> also) {
+  static Charter of(Seeds seeds, Plan plan, Set<String> also, List<String> ingredients) {
     return new Charter(
         seeds,
         identity(plan, also),
         plan.store().kind(),
         Plan.toToml(Masking.ofProcess().tree(plan.toTree())),
         List.of(),
+        ingredients,
         false,
         Stage.UNFINISHED);
   }
@@ -63,7 +67,7 @@ public record Charter(
   }
 
   Charter with(Seeds held, List<String> notDrawn, boolean mustElect, Stage now) {
-    return new Charter(held, identity, store, plan, notDrawn, mustElect, now);
+    return new Charter(held, identity, store, plan, notDrawn, ingredients, mustElect, now);
   }
 
   /**

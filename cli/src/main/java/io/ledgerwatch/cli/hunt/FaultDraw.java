@@ -95,6 +95,11 @@ final class FaultDraw {
 
   /** Where nobody knows whether the store elects, one move is held to find out. */
   Plan plan(long seed, Optional<Electing> electing) {
+    return plan(base, seed, electing);
+  }
+
+  /** The same, on top of the plan with this seed's ingredients. */
+  Plan plan(Plan start, long seed, Optional<Electing> electing) {
     SplittableRandom random = new SplittableRandom(seed);
     List<Drawn> turn = new ArrayList<>();
     if (!inTurn.isEmpty()) {
@@ -117,11 +122,12 @@ final class FaultDraw {
       list.add(next);
     }
     list.addAll(random.nextInt(list.size() + 1), turn);
-    return with(seed, list);
+    return with(start, seed, list);
   }
 
   private void check(Move move) {
-    Plan plan = with(base.seed(), List.of(draw(move, Electing.NEVER, new SplittableRandom(0))));
+    Plan plan =
+        with(base, base.seed(), List.of(draw(move, Electing.NEVER, new SplittableRandom(0))));
     Preflight.check(plan);
     Effect first = plan.faults().get(base.faults().size()).effect();
     if (first.action() == Action.NAMED
@@ -183,11 +189,11 @@ final class FaultDraw {
   }
 
   /** The plan's own longest pause is left for the store to recover in. */
-  private Plan with(long seed, List<Drawn> list) {
-    ObjectNode tree = ((ObjectNode) base.toTree()).put("seed", seed);
+  private Plan with(Plan start, long seed, List<Drawn> list) {
+    ObjectNode tree = ((ObjectNode) start.toTree()).put("seed", seed);
     long longest = list.stream().mapToLong(Drawn::longestMillis).max().orElseThrow();
     tree.withObjectProperty("pass")
-        .put("min_load", Math.min(MIN_LOAD, base.pass().minLoad()))
+        .put("min_load", Math.min(MIN_LOAD, start.pass().minLoad()))
         .put(
             "max_pause",
             Units.timeText(base.pass().maxPause().plusSeconds((longest + 999) / 1000)));

@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.hunt;
 import io.ledgerwatch.cli.command.PlanArguments;
 import io.ledgerwatch.cli.launch.Preflight;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.Units;
 import io.ledgerwatch.report.view.RunResult;
 import java.io.IOException;
@@ -50,13 +51,14 @@ public final class Hunt {
   /** Runs the campaign, and gives its exit status. */
   public int run(Seeds seeds, Jobs jobs, OutFolder out, boolean keep)
       throws IOException, InterruptedException, ExecutionException {
-    Plan base = plan.file().plan();
+    PlanFile file = plan.file();
+    Plan base = file.plan();
     Preflight.check(base);
     List<RunResult> before =
         earlier == null ? List.of() : Results.ofCampaign(earlier.resolve("results.jsonl"));
     Campaign campaign =
         new Campaign(
-            base,
+            file,
             seeds,
             also,
             new Campaign.Settings(

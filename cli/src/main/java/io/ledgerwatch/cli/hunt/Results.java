@@ -14,6 +14,7 @@ import java.util.Optional;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.MappingIterator;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads a campaign's {@code results.jsonl}. */
@@ -22,6 +23,11 @@ public final class Results {
   static final String CAMPAIGN = "campaign";
 
   static final String UNFINISHED = "unfinished";
+
+  private static final JsonMapper STORED =
+      ReportJson.MIGRATION
+          .add(Charter.class, "ingredients", List.of())
+          .on(ReportJson.MAPPER.rebuild());
 
   private Results() {}
 
@@ -61,7 +67,7 @@ public final class Results {
     List<T> results = new ArrayList<>();
     try (MappingIterator<ObjectNode> lines =
         ReportJson.MAPPER.readerFor(ObjectNode.class).readValues(file)) {
-      lines.forEachRemaining(line -> results.add(ReportJson.MAPPER.treeToValue(line, type)));
+      lines.forEachRemaining(line -> results.add(STORED.treeToValue(line, type)));
     } catch (JacksonException e) {
       if (mayBeTorn && e.getLocation() != null && e.getLocation().getLineNr() == lastLine(file)) {
         return results;

@@ -54,7 +54,7 @@ final class Shrink {
     Optional<Plan> best = firstThatFails(starts);
     for (Function<Plan, List<Plan>> way :
         List.<Function<Plan, List<Plan>>>of(
-            Smaller::fewerFaults, Smaller::shorter, Smaller::fewerAccounts)) {
+            Smaller::fewerFaults, FewerIngredients::of, Smaller::shorter, Smaller::fewerAccounts)) {
       for (Optional<Plan> next = best;
           next.isPresent();
           next = firstThatFails(way.apply(next.get()))) {
@@ -106,11 +106,13 @@ final class Shrink {
   }
 
   static String size(Plan plan) {
+    List<String> ingredients = plan.store().ingredients().names();
     return "%d of the faults, %s of load, %s accounts"
-        .formatted(
-            plan.faults().size(),
-            Words.span(plan.duration().toMillis()),
-            Words.count(plan.bank().accounts()));
+            .formatted(
+                plan.faults().size(),
+                Words.span(plan.duration().toMillis()),
+                Words.count(plan.bank().accounts()))
+        + (ingredients.isEmpty() ? "" : ", with " + String.join(", ", ingredients));
   }
 
   private Optional<Plan> firstThatFails(List<Plan> plans)

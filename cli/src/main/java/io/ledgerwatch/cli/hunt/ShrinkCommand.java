@@ -26,7 +26,7 @@ import picocli.CommandLine.Parameters;
     name = "shrink",
     header = "Looks for the smallest plan that still fails in the same way.",
     description =
-        "Tries fewer faults, fewer seconds and fewer accounts, and leaves the result as DIR/plan.toml.",
+        "Tries fewer faults, ingredients, seconds and accounts, and leaves the result as DIR/plan.toml.",
     exitCodeListHeading = "%nExit status:%n",
     exitCodeList = {
       "0:the failure was reproduced",

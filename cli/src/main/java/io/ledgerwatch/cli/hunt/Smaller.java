@@ -161,7 +161,9 @@ final class Smaller {
                     bank.skew(),
                     bank.maxAmount(),
                     bank.terms()))
-        .map(fewer -> with(plan, plan.duration(), fewer, plan.faults()))
+        .map(
+            fewer ->
+                with(FewerIngredients.withoutSize(plan), plan.duration(), fewer, plan.faults()))
         .toList();
   }
 

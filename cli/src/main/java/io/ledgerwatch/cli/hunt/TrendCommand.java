@@ -106,7 +106,8 @@ public final class TrendCommand implements Callable<Integer> {
           Results.lastWord(file).filter(word -> !word.equals(Words.name(Verdict.PASS))).stream()
               .toList();
       page =
-          new CampaignPage("", Results.ofCampaign(file), List.of(), List.of(), lacks, Set.of(), "");
+          new CampaignPage(
+              "", Results.ofCampaign(file), List.of(), List.of(), List.of(), lacks, Set.of(), "");
     }
     seedSets.add(page.results().stream().map(RunResult::seed).collect(Collectors.toSet()));
     return new Trend.Folder(

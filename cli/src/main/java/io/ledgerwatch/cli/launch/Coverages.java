@@ -51,7 +51,11 @@ final class Coverages {
           new Coverage.Follower(follower.name(), feeder, follower.settings().endpoints()));
     }
     String release = Coverages.class.getPackage().getImplementationVersion();
-    return new Coverage(Objects.requireNonNullElse(release, "unreleased"), members, followers);
+    return new Coverage(
+        Objects.requireNonNullElse(release, "unreleased"),
+        members,
+        followers,
+        deployment.ingredients().uses(deployment.folder()));
   }
 
   private static Coverage.Member member(

@@ -70,6 +70,7 @@ public final class Deployment implements AutoCloseable {
   private static final Duration TO_MARK = Duration.ofSeconds(60);
 
   private final Plan plan;
+  private final IngredientRunner ingredients;
   private final RunFolder folder;
   private final Ports ports = new Ports();
   private final Site site;
@@ -97,6 +98,7 @@ public final class Deployment implements AutoCloseable {
   /** Makes every check that needs no node, and only then takes the folder. */
   Deployment(Plan plan, Path dir, @Nullable String host) throws IOException {
     this.plan = plan;
+    ingredients = new IngredientRunner(plan);
     RunFolder named = new RunFolder(dir);
     Secrets.learn(plan);
     Preflight.checkPlan(plan);
@@ -223,6 +225,10 @@ public final class Deployment implements AutoCloseable {
     return options;
   }
 
+  IngredientRunner ingredients() {
+    return ingredients;
+  }
+
   /** Empties the store's prefix for this run, and gives the adapter's warnings. */
   List<String> claim() {
     return claim(plan.bank().accounts(), plan.bank().openingBalance(0));
@@ -237,6 +243,7 @@ public final class Deployment implements AutoCloseable {
     }
     try {
       store.prepareChecks();
+      ingredients.start(store);
     } catch (RuntimeException e) {
       checksRefused = true;
       throw e;

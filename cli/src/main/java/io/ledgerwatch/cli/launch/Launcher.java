@@ -107,6 +107,7 @@ public final class Launcher {
               deployment.learning().ifPresent(ClassArchive::begin);
             }
           });
+      views.add(deployment.ingredients()::see);
       ownsFolder = deployment.supervisor()::ownsFolder;
       try {
         return finish(deployment, interrupt);
@@ -125,7 +126,9 @@ public final class Launcher {
 
   private Report finish(Deployment deployment, Interrupt interrupt) throws IOException {
     List<Reason> objections = new ArrayList<>();
-    try (deployment) {
+    IngredientRunner ingredients = deployment.ingredients();
+    try (deployment;
+        ingredients) {
       objections.addAll(conduct(deployment, interrupt));
       if (keepStore && watch != null && watch.failed() && !interrupt.happened()) {
         keep(deployment, objections, interrupt);
@@ -316,6 +319,9 @@ public final class Launcher {
     try (measurer;
         chronicler) {
       objections = watch.run();
+    }
+    if (!plan.store().ingredients().use().isEmpty()) {
+      reporter().coverage(Coverages.by(deployment));
     }
     if (watch.passed()) {
       // A member that did not answer at the start has answered since.

@@ -82,7 +82,13 @@ public final class NodeMain {
         store -> CutOffStore.whenever(store, () -> cuts.hides(members));
     Optional<String> mark = fleetRun.map(Identity::run).or(() -> RunFolder.read(folder.claimed()));
     UnaryOperator<Store> leased =
-        store -> fleetRun.map(run -> leased(store, wiring, run)).orElse(store);
+        store -> {
+          if (role == Node.Role.WORKER && !wiring.settings().ingredients().isEmpty()) {
+            new ThreadLoop("spellings")
+                .every(Duration.ofMillis(250), () -> SpellingCounts.write(folder, store));
+          }
+          return fleetRun.map(run -> leased(store, wiring, run)).orElse(store);
+        };
     return switch (role) {
       case WORKER, LOG, AUDITOR ->
           HarnessNode.start(

@@ -57,6 +57,7 @@ public record Wiring(
           .add(RunSpec.class, "readsEverySlot", false)
           .add(RunSpec.class, "startUp", RunSpec.ONE_MACHINE_START_UP)
           .add(ShardLayout.Shard.class, "hidden", List.of())
+          .add(StoreSettings.class, "ingredients", List.of())
           .add(StoreSettings.class, "layout", ShardLayout.NONE)
           .add(StoreSettings.class, "settings", Map.of())
           .add(StoreSettings.class, "style", Style.CONDITIONAL)

@@ -149,7 +149,8 @@ public record Plan(
       Map<String, String> options,
       Map<String, String> serverSettings,
       Style style,
-      Map<String, String> commands) {
+      Map<String, String> commands,
+      Ingredients ingredients) {
     public static final String DEFAULT_KIND = "reference";
 
     public StoreKind traits() {
@@ -172,8 +173,8 @@ public record Plan(
 
     /** The same, for these members. */
     public StoreSettings settingsAt(List<String> members) {
-      return new StoreSettings(
-          members, prefix, endpoints.isEmpty(), options, serverSettings, style);
+      return new StoreSettings(members, prefix, endpoints.isEmpty(), options, serverSettings, style)
+          .withIngredients(ingredients.withStatements());
     }
   }
 

@@ -99,7 +99,12 @@ public final class PlanFile {
     return PlanReader.read(root());
   }
 
-  private PlanTable root() {
+  /** Whether the plan or an override gives this key, such as {@code bank.accounts}, a value. */
+  public boolean sets(String key) {
+    return root().given(key).isPresent();
+  }
+
+  PlanTable root() {
     JsonNode tree;
     try {
       tree = TOML.readTree(text);
@@ -186,7 +191,7 @@ public final class PlanFile {
     return new UsageException("%s:%d: not valid TOML%s".formatted(name, line, why));
   }
 
-  private static String resource(String name) {
+  static String resource(String name) {
     try (InputStream in = Objects.requireNonNull(PlanFile.class.getResourceAsStream(name))) {
       return new String(in.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException e) {

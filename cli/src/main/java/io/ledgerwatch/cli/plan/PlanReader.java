@@ -48,7 +48,9 @@ final class PlanReader {
         "bugs",
         "faults",
         "campaign",
+        "ingredients",
         "hooks");
+    Ingredients ingredients = IngredientReader.read(root);
     PlanTable bankTable = root.table("bank").only("accounts", "total");
     PlanTable loadTable =
         root.table("load")
@@ -83,7 +85,8 @@ final class PlanReader {
             style(loadTable),
             shards,
             gateways(storeTable, sizing, harness.workerNodes()),
-            commitGroups(storeTable, sizing));
+            commitGroups(storeTable, sizing),
+            ingredients);
     if (fleet != null && store.throwaway()) {
       throw storeTable.error("endpoints", "is missing; a fleet starts no throwaway cluster");
     }

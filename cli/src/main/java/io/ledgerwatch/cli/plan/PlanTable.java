@@ -7,12 +7,15 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.StringNode;
 
 /** One table of a plan. It gives typed values, and errors that say where and why. */
 final class PlanTable {
@@ -59,6 +62,28 @@ final class PlanTable {
 
   boolean has(String key) {
     return node.has(key);
+  }
+
+  List<String> keys() {
+    return List.copyOf(node.propertyNames());
+  }
+
+  /** The value of a key in a table beneath this one, such as {@code store.options.isolation}. */
+  Optional<String> given(String dotted) {
+    return Optional.of(node.at("/" + dotted.replace('.', '/')))
+        .filter(JsonNode::isValueNode)
+        .map(JsonNode::asString);
+  }
+
+  /** Gives such a key this value, unless it has one. */
+  void supply(String dotted, String text) {
+    List<String> steps = List.of(dotted.split("\\.", -1));
+    PlanTable parent = this;
+    for (String step : steps.subList(0, steps.size() - 1)) {
+      ((ObjectNode) parent.node).putIfAbsent(step, PlanFile.TOML.createObjectNode());
+      parent = parent.table(step);
+    }
+    ((ObjectNode) parent.node).putIfAbsent(steps.get(steps.size() - 1), StringNode.valueOf(text));
   }
 
   JsonNode value(String key) {

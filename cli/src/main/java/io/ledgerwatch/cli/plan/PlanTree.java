@@ -103,6 +103,7 @@ final class PlanTree {
       effect(entry, fault.effect());
     }
     campaign(root, plan.campaign());
+    plan.store().ingredients().write(root);
     return root;
   }
 

@@ -20,7 +20,12 @@ final class StoreReader {
   private StoreReader() {}
 
   static Plan.Store store(
-      PlanTable table, Style style, int shards, int gateways, int commitGroups) {
+      PlanTable table,
+      Style style,
+      int shards,
+      int gateways,
+      int commitGroups,
+      Ingredients ingredients) {
     table.only(
         "kind",
         "shards",
@@ -61,7 +66,8 @@ final class StoreReader {
         options(table),
         withoutSecrets(table.table("settings")),
         style,
-        commands(table.table("commands"), endpoints.isEmpty()));
+        commands(table.table("commands"), endpoints.isEmpty()),
+        ingredients);
   }
 
   /** An adapter is given the write endpoint as an option, and the whole path of a setup. */

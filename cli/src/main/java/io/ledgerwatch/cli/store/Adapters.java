@@ -45,6 +45,11 @@ public final class Adapters {
       throw new UsageException("checks: the store \"" + store.kind() + "\" cannot run queries");
     }
     telling("store", () -> validate(adapter, store.settings(), plan.needs(), mayStartPrograms));
+    IngredientChecks ingredients = new IngredientChecks();
+    ingredients.validate(store);
+    if (store.throwaway()) {
+      ingredients.requireRelease(store);
+    }
     // Ledgerwatch writes nothing to a follower, so no quota of its can be too small for the run.
     StoreAdapter.Needs nothing = new StoreAdapter.Needs(2, 1, Duration.ZERO, Duration.ZERO);
     for (Follower follower : plan.followers()) {

@@ -63,7 +63,7 @@ class CampaignPartsTest {
       folder.add(line);
     }
     folder.show(
-        Charter.of(seeds, plan.plan(), Set.of()).with(seeds, List.of(), true, stage),
+        Charter.of(seeds, plan.plan(), Set.of(), List.of()).with(seeds, List.of(), true, stage),
         List.of(),
         List.of(),
         List.of());

@@ -5,6 +5,7 @@ import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Words;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +18,8 @@ import java.util.stream.Collectors;
  * The page of a campaign.
  *
  * @param earlier the results of the campaign to compare with; none if there is none
- * @param leftOut the faults that could not be drawn, each with the reason
+ * @param leftOut the faults and ingredients that could not be drawn, each with the reason
+ * @param ingredients those that a run could have
  * @param lacks why it cannot pass, whatever its runs say
  * @param kept the runs that still have their folders
  */
@@ -26,6 +28,7 @@ public record CampaignPage(
     List<RunResult> results,
     List<RunResult> earlier,
     List<String> leftOut,
+    List<String> ingredients,
     List<String> lacks,
     Set<String> kept,
     String plan) {
@@ -96,6 +99,40 @@ public record CampaignPage(
   /** The failed runs under their distinct failures, the first found first. */
   public Map<String, List<RunResult>> failures() {
     return failures(results);
+  }
+
+  /** The runs in which an ingredient has worked. */
+  public List<RunResult> having(String ingredient) {
+    return results.stream().filter(run -> run.ran(ingredient)).toList();
+  }
+
+  /** The ingredients that were never drawn, or never worked. */
+  public List<String> untested() {
+    return ingredients.stream().filter(name -> having(name).isEmpty()).toList();
+  }
+
+  /**
+   * Runs that failed alike, each under the ingredient that goes best with their failure: it is in
+   * many of them, and in few other runs. Those that had no ingredient come under the empty name.
+   */
+  public Map<String, List<RunResult>> byIngredient(List<RunResult> failed) {
+    Map<String, List<RunResult>> groups = new LinkedHashMap<>();
+    List<RunResult> left = new ArrayList<>(failed);
+    while (!left.isEmpty()) {
+      String best =
+          ingredients.stream()
+              .filter(name -> left.stream().anyMatch(run -> run.ran(name)))
+              .max(
+                  Comparator.comparingDouble(
+                      name ->
+                          Math.pow((double) left.stream().filter(run -> run.ran(name)).count(), 2)
+                              / having(name).size()))
+              .orElse("");
+      List<RunResult> group = left.stream().filter(run -> best.isEmpty() || run.ran(best)).toList();
+      groups.put(best, group);
+      left.removeAll(group);
+    }
+    return groups;
   }
 
   /** For each action, the runs in which it was applied. */

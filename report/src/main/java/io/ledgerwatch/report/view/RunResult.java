@@ -1,6 +1,7 @@
 package io.ledgerwatch.report.view;
 
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.report.Coverage;
 import io.ledgerwatch.report.Recovery;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.RunFigures;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param failure the first violation's kind, and on how many copies; null unless it failed
  * @param text what happened, in a sentence
  * @param faults how often each action was applied
+ * @param ingredients how often each of the run's has worked
  * @param elections the changes of the store's leader that no failover ordered
  * @param atMillis when it ended, from the start of the campaign
  */
@@ -30,6 +32,7 @@ public record RunResult(
     String text,
     List<String> missedObjectives,
     Map<String, Long> faults,
+    Map<String, Long> ingredients,
     long elections,
     long verified,
     long atMillis,
@@ -62,6 +65,13 @@ public record RunResult(
         first.map(Violation::summary).orElse(Summary.headline(report)),
         report.ended() ? report.missedObjectives() : List.of(),
         actions(report),
+        report.coverage().ingredients().stream()
+            .collect(
+                Collectors.toMap(
+                    Coverage.IngredientUse::name,
+                    Coverage.IngredientUse::worked,
+                    Long::sum,
+                    TreeMap::new)),
         mayElect
             ? report.story().leadersBySet().stream()
                 .mapToLong(leads -> Elections.in(leads, report.faults()))
@@ -81,7 +91,23 @@ public record RunResult(
       String text,
       long atMillis) {
     return new RunResult(
-        name, verdict, seed, failure, text, List.of(), Map.of(), 0, 0, atMillis, RunFigures.NONE);
+        name,
+        verdict,
+        seed,
+        failure,
+        text,
+        List.of(),
+        Map.of(),
+        Map.of(),
+        0,
+        0,
+        atMillis,
+        RunFigures.NONE);
+  }
+
+  /** Whether this ingredient has worked in it. */
+  public boolean ran(String ingredient) {
+    return ingredients.getOrDefault(ingredient, 0L) > 0;
   }
 
   public int exitStatus() {

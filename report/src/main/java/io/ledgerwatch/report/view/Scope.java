@@ -34,6 +34,7 @@ public final class Scope {
     coverage.members().forEach(member -> lines.add(new Line(member.copy(), who(member, kind))));
     coverage.followers().forEach(follower -> lines.add(new Line(follower.copy(), whose(follower))));
     lines.add(new Line("faults", faults(report)));
+    lines.addAll(ingredients(coverage));
     PaceText.of(report.now().pace(), report.transfers().committed(), report.transfers().aborted())
         .ifPresent(text -> lines.add(new Line("pace", text)));
     lines.add(new Line("checks", checks(report)));
@@ -42,6 +43,27 @@ public final class Scope {
       if (!report.reads().unreadMillisByCopy().isEmpty()) {
         lines.add(new Line("unread", unread(report.reads())));
       }
+    }
+    return lines;
+  }
+
+  private static List<Line> ingredients(Coverage coverage) {
+    List<Line> lines = new ArrayList<>();
+    List<String> ran = new ArrayList<>();
+    for (Coverage.IngredientUse one : coverage.ingredients()) {
+      if (one.worked() == 0) {
+        String why = one.failed() == 0 ? " never ran" : " failed every time. " + one.error();
+        lines.add(
+            new Line(
+                "no coverage",
+                "the ingredient " + one.name() + why.stripTrailing().replaceAll("\\s+", " ")));
+      } else {
+        ran.add(
+            one.name() + (one.worked() > 1 ? " (" + Words.count(one.worked()) + " times)" : ""));
+      }
+    }
+    if (!ran.isEmpty()) {
+      lines.add(0, new Line("ingredients", String.join(", ", ran)));
     }
     return lines;
   }

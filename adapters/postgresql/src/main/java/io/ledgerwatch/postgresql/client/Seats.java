@@ -53,10 +53,20 @@ public final class Seats {
 
   /** Fails before anything is sent if abandoned backends leave none of these seats free. */
   public void run(int seats, PostgresServer.Step step) {
+    call(
+        seats,
+        connection -> {
+          step.on(connection);
+          return true;
+        });
+  }
+
+  /** The same, with a result. */
+  public <T> T call(int seats, Connections.Work<T> work) {
     forgetFinished();
     sit(seats);
     try {
-      connections.call(connection -> watched(connection, step));
+      return connections.call(connection -> watched(connection, work));
     } finally {
       leave();
     }
@@ -105,12 +115,11 @@ public final class Seats {
     connections.close();
   }
 
-  private boolean watched(Connection connection, PostgresServer.Step step) throws SQLException {
+  private <T> T watched(Connection connection, Connections.Work<T> work) throws SQLException {
     int backend = backend(connection);
     waiting.put(connection, System.nanoTime());
     try {
-      step.on(connection);
-      return true;
+      return work.on(connection);
     } catch (SQLException e) {
       if (String.valueOf(e.getSQLState()).startsWith("08")) {
         abandon(backend);

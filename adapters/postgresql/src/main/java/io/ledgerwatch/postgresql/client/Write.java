@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One way to write a row, as a branch of the procedure that runs a batch in the server. A write
@@ -18,20 +19,20 @@ import java.util.stream.Stream;
 public record Write(SqlTable table, Kind kind) {
   /** The last three add a difference to an account, and never leave it below zero. */
   public enum Kind {
-    REPLACE("UPDATE {table} r SET {column} = {new} WHERE r.{id} = ids[w] AND r.{column} = {old};"),
+    REPLACE("UPDATE {table} r SET {column} = {new} WHERE r.{id} = {key} AND r.{column} = {old};"),
     INSERT(
-        "INSERT INTO {table} ({id}, {column}) OVERRIDING SYSTEM VALUE VALUES (ids[w], {new}) ON CONFLICT DO NOTHING;"),
-    DELETE("DELETE FROM {table} r WHERE r.{id} = ids[w] AND r.{column} = {old};"),
-    STAY_ABSENT("PERFORM WHERE NOT EXISTS (SELECT FROM {table} r WHERE r.{id} = ids[w]);"),
-    HOLD("PERFORM FROM {table} r WHERE r.{id} = ids[w] AND r.{column} = {old};"),
+        "INSERT INTO {table} ({id}, {column}) OVERRIDING SYSTEM VALUE VALUES ({key}, {new}) ON CONFLICT DO NOTHING;"),
+    DELETE("DELETE FROM {table} r WHERE r.{id} = {key} AND r.{column} = {old};"),
+    STAY_ABSENT("PERFORM WHERE NOT EXISTS (SELECT FROM {table} r WHERE r.{id} = {key});"),
+    HOLD("PERFORM FROM {table} r WHERE r.{id} = {key} AND r.{column} = {old};"),
     RELATIVE(
-        "UPDATE {table} r SET {column} = r.{column} + {new} WHERE r.{id} = ids[w] AND r.{column} + {new} >= 0;"),
+        "UPDATE {table} r SET {column} = r.{column} + {new} WHERE r.{id} = {key} AND r.{column} + {new} >= 0;"),
     READ_WRITE(
-        "SELECT r.{column} + {new} INTO result FROM {table} r WHERE r.{id} = ids[w];"
-            + " UPDATE {table} r SET {column} = result WHERE r.{id} = ids[w] AND result >= 0;"),
+        "SELECT r.{column} + {new} INTO result FROM {table} r WHERE r.{id} = {key};"
+            + " UPDATE {table} r SET {column} = result WHERE r.{id} = {key} AND result >= 0;"),
     LOCKING(
-        "SELECT r.{column} + {new} INTO result FROM {table} r WHERE r.{id} = ids[w] FOR UPDATE;"
-            + " UPDATE {table} r SET {column} = result WHERE r.{id} = ids[w] AND result >= 0;");
+        "SELECT r.{column} + {new} INTO result FROM {table} r WHERE r.{id} = {key} FOR UPDATE;"
+            + " UPDATE {table} r SET {column} = result WHERE r.{id} = {key} AND result >= 0;");
 
     private final String statements;
 
@@ -180,7 +181,12 @@ public record Write(SqlTable table, Kind kind) {
 
   private static String branches(SchemaNames layout) {
     return IntStream.range(0, ALL.size())
-        .mapToObj(code -> "codes[w] = " + code + " THEN " + ALL.get(code).statements(layout))
+        .mapToObj(
+            code ->
+                "codes[w] = "
+                    + code
+                    + " THEN "
+                    + ALL.get(code).statements(layout, "ids[w]", "olds[w]", "news[w]"))
         .collect(Collectors.joining("\n      ELSIF "));
   }
 
@@ -188,16 +194,32 @@ public record Write(SqlTable table, Kind kind) {
     return layout.procedure() + PARAMETERS;
   }
 
+  /** The statement by itself, outside the procedure, for a kind that needs no variable. */
+  public String alone(SchemaNames layout, long id, @Nullable String old, String now) {
+    return statements(
+        layout,
+        Long.toString(id),
+        old == null ? "NULL" : SchemaNames.literal(old),
+        SchemaNames.literal(now));
+  }
+
   /** All blanks are filled in one pass, as a name may look like one. */
-  private String statements(SchemaNames layout) {
+  private String statements(SchemaNames layout, String key, String old, String now) {
     String cast = table == SqlTable.ACCOUNT ? "::bigint" : "";
     Map<String, String> words =
         Map.of(
-            "table", layout.name(table),
-            "id", layout.quotedId(table),
-            "column", layout.quotedColumn(table),
-            "old", "olds[w]" + cast,
-            "new", "news[w]" + cast);
+            "table",
+            layout.name(table),
+            "id",
+            layout.quotedId(table),
+            "column",
+            layout.quotedColumn(table),
+            "key",
+            key,
+            "old",
+            old + cast,
+            "new",
+            now + cast);
     return Pattern.compile("\\{(\\w+)}")
         .matcher(kind.statements)
         .replaceAll(blank -> Matcher.quoteReplacement(words.get(blank.group(1))));

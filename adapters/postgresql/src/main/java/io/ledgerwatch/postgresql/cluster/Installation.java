@@ -90,10 +90,13 @@ record Installation(Path bin) {
   }
 
   void requireRelease() {
+    release().require(LocalPostgres.LOWEST, bin.resolve("postgres").toString());
+  }
+
+  Release release() {
     String postgres = bin.resolve("postgres").toString();
-    Release.in(Release.ask(postgres, "--version").strip() + ".0")
-        .orElseThrow(() -> new IllegalArgumentException(postgres + " does not give its release"))
-        .require(LocalPostgres.LOWEST, postgres);
+    return Release.in(Release.ask(postgres, "--version").strip() + ".0")
+        .orElseThrow(() -> new IllegalArgumentException(postgres + " does not give its release"));
   }
 
   void requireReach() {

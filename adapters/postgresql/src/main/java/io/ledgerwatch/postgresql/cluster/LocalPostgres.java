@@ -65,6 +65,11 @@ public final class LocalPostgres implements ConfigurableCluster {
     }
   }
 
+  /** The release that the cluster will run. */
+  public static Release release(StoreSettings settings) {
+    return Installation.find(PostgresOptions.of(settings.options())).release();
+  }
+
   /** How long the primary must be away before another is chosen. */
   public static Duration lease(StoreSettings settings) {
     return PostgresOptions.of(settings.options())

@@ -1,0 +1,48 @@
+package io.ledgerwatch.postgresql;
+
+import io.ledgerwatch.api.Ingredient;
+import io.ledgerwatch.api.IngredientSupport.Count;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.Transactions;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** A run's spellings, among which transfers take turns. Any thread may call it. */
+final class Spellings {
+  private final List<Ingredient> all;
+  private final AtomicLong turn = new AtomicLong();
+  private final Map<String, Count> counts = new ConcurrentHashMap<>();
+
+  Spellings(List<Ingredient> ingredients) {
+    all = ingredients.stream().filter(one -> one.kind() == Ingredient.Kind.SPELLING).toList();
+  }
+
+  /** Empty if the run has no spelling, or if the batch holds anything but transfers. */
+  List<SpelledTransfer> transfersOf(Transactions batch) {
+    List<SpelledTransfer> transfers =
+        IntStream.range(0, all.isEmpty() ? 0 : batch.size())
+            .boxed()
+            .flatMap(transaction -> SpelledTransfer.of(batch, transaction).stream())
+            .toList();
+    return transfers.size() == batch.size() ? transfers : List.of();
+  }
+
+  /** Sends one transfer with the spelling whose turn it is, and counts how that has ended. */
+  void useNext(Function<Ingredient, Count> send) {
+    Ingredient spelling = all.get(Math.floorMod(turn.getAndIncrement(), all.size()));
+    try {
+      counts.merge(spelling.name(), send.apply(spelling), Count::plus);
+    } catch (StoreException e) {
+      counts.merge(spelling.name(), Count.failure(String.valueOf(e.getMessage())), Count::plus);
+      throw e;
+    }
+  }
+
+  Map<String, Count> counts() {
+    return Map.copyOf(counts);
+  }
+}

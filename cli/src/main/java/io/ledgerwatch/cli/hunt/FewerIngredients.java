@@ -1,0 +1,78 @@
+package io.ledgerwatch.cli.hunt;
+
+import io.ledgerwatch.api.Ingredient.Kind;
+import io.ledgerwatch.cli.plan.IngredientDefinition;
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.PlanFile;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import tools.jackson.core.JsonPointer;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The plans that a shrink tries in order to find the ingredients that a failure needs. */
+final class FewerIngredients {
+  private FewerIngredients() {}
+
+  /** The largest cuts first: all ingredients, all but one kind, half of a kind, and then each. */
+  static List<Plan> of(Plan plan) {
+    List<IngredientDefinition> all =
+        plan.store().ingredients().use().stream().filter(one -> !isSize(one)).toList();
+    Set<List<IngredientDefinition>> cuts = new LinkedHashSet<>();
+    cuts.add(all);
+    for (Kind kind : Kind.values()) {
+      cuts.add(all.stream().filter(one -> one.kind() != kind).toList());
+    }
+    for (Kind kind : Kind.values()) {
+      List<IngredientDefinition> alike = all.stream().filter(one -> one.kind() == kind).toList();
+      cuts.add(alike.subList(0, alike.size() / 2));
+      cuts.add(alike.subList(alike.size() / 2, alike.size()));
+    }
+    all.forEach(one -> cuts.add(List.of(one)));
+    return cuts.stream().filter(cut -> !cut.isEmpty()).map(cut -> without(plan, cut)).toList();
+  }
+
+  /** The same plan, with its bank's size no longer tied to a setting. */
+  static Plan withoutSize(Plan plan) {
+    List<IngredientDefinition> sizes =
+        plan.store().ingredients().use().stream().filter(FewerIngredients::isSize).toList();
+    return sizes.isEmpty() ? plan : without(plan, sizes);
+  }
+
+  /** Dropping such a setting would make the bank larger, so it goes with the accounts instead. */
+  private static boolean isSize(IngredientDefinition one) {
+    return one.kind() == Kind.SETTING && one.needs().containsKey("bank.accounts");
+  }
+
+  /**
+   * A setting takes its keys along, unless another ingredient needs them. The keys that other kinds
+   * need stay, since the plan itself may have set those.
+   */
+  private static Plan without(Plan plan, List<IngredientDefinition> cut) {
+    List<IngredientDefinition> kept =
+        plan.store().ingredients().use().stream().filter(one -> !cut.contains(one)).toList();
+    ObjectNode tree = (ObjectNode) plan.toTree();
+    ObjectNode table = tree.withObjectProperty("ingredients").without(List.of("draw", "never"));
+    ArrayNode use = table.putArray("use");
+    kept.forEach(one -> use.add(one.name()));
+    table
+        .withObjectProperty("define")
+        .retain(kept.stream().map(IngredientDefinition::name).toList());
+    cut.stream()
+        .flatMap(
+            one ->
+                one.kind() == Kind.SETTING && !isSize(one)
+                    ? one.needs().keySet().stream()
+                    : Stream.empty())
+        .filter(key -> kept.stream().noneMatch(one -> one.needs().containsKey(key)))
+        .forEach(key -> remove(tree, key));
+    return PlanFile.of("the smaller plan", Plan.toToml(tree)).pastPlan();
+  }
+
+  private static void remove(ObjectNode tree, String key) {
+    JsonPointer path = JsonPointer.compile("/" + key.replace('.', '/'));
+    tree.withObject(path.head()).remove(path.last().getMatchingProperty());
+  }
+}

@@ -1,0 +1,108 @@
+package io.ledgerwatch.cli.plan;
+
+import io.ledgerwatch.api.Ingredient;
+import io.ledgerwatch.api.kit.Release;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * One ingredient as its file describes it. docs/ingredients.md explains each key.
+ *
+ * @param needs for keys of the plan, the values at which it is safe; the first is the default
+ * @param group empty, or the name of settings from which a seed draws exactly one
+ * @param rest between two runs of an upkeep job
+ * @param ownCluster whether it leaves nothing behind, and so may run on a team's own cluster
+ * @param source its table in the file
+ */
+public record IngredientDefinition(
+    Ingredient ingredient,
+    Release leastRelease,
+    Map<String, List<String>> needs,
+    String group,
+    int weight,
+    Duration rest,
+    boolean ownCluster,
+    JsonNode source) {
+  public static final Release ANY_RELEASE = new Release(0, 0, 0);
+
+  private static final Pattern MAY_NEED =
+      Pattern.compile("(bank|load|store\\.options|store\\.settings)\\.\\w+");
+
+  static IngredientDefinition read(PlanTable parent, String name) {
+    if (!name.matches("[a-z][a-z0-9-]{0,39}")) {
+      throw parent.error(name, "an ingredient's name has small letters, digits and hyphens");
+    }
+    PlanTable table =
+        parent
+            .table(name)
+            .only(
+                "kind",
+                "manual",
+                "least_release",
+                "needs",
+                "sql",
+                "group",
+                "weight",
+                "rest",
+                "own_cluster")
+            .require("kind");
+    Ingredient.Kind kind = table.choice("kind", List.of(Ingredient.Kind.values()), Spelling::word);
+    List<String> sql = table.texts("sql");
+    if (kind == Ingredient.Kind.SETTING) {
+      table.require("needs").forbid("a setting has no statements", "sql", "own_cluster");
+    } else if (sql.isEmpty()) {
+      throw table.error("sql", "is missing; give a list of statements");
+    } else {
+      table.forbid("is for a setting", "group", "weight");
+    }
+    if (kind != Ingredient.Kind.UPKEEP) {
+      table.forbid("is for an upkeep job", "rest");
+    }
+    Map<String, List<String>> needs = needs(table.table("needs"));
+    if (kind == Ingredient.Kind.SPELLING) {
+      needs.put("load.style", List.of("relative"));
+    }
+    table.text("manual", "");
+    return new IngredientDefinition(
+        new Ingredient(name, kind, sql),
+        Release.in(table.text("least_release", "0") + ".0")
+            .orElseThrow(() -> table.expected("least_release", "a release such as \"17\"")),
+        needs,
+        table.text("group", ""),
+        table.count("weight", 1, 1, 100),
+        table.time("rest", Duration.ofSeconds(1), Duration.ofMillis(10)),
+        table.flag("own_cluster", kind == Ingredient.Kind.SETTING),
+        ((ObjectNode) parent.value(name)).deepCopy());
+  }
+
+  public String name() {
+    return ingredient.name();
+  }
+
+  public Ingredient.Kind kind() {
+    return ingredient.kind();
+  }
+
+  private static Map<String, List<String>> needs(PlanTable table) {
+    Map<String, List<String>> needs = new TreeMap<>();
+    for (String key : table.keys()) {
+      JsonNode given = table.value(key);
+      List<JsonNode> values = given.isArray() ? given.valueStream().toList() : List.of(given);
+      if (!MAY_NEED.matcher(key).matches()) {
+        throw table.error(
+            key,
+            "expected a key of bank, load, store.options or store.settings in quotes, as in \"load.skew\"");
+      }
+      if (values.isEmpty() || !values.stream().allMatch(JsonNode::isValueNode)) {
+        throw table.expected(key, "a value, or a list of values");
+      }
+      needs.put(key, values.stream().map(JsonNode::asString).toList());
+    }
+    return needs;
+  }
+}

@@ -1,0 +1,61 @@
+package io.ledgerwatch.cli.plan;
+
+import io.ledgerwatch.api.Ingredient;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A plan's {@code [ingredients]}.
+ *
+ * @param use those that the run has
+ * @param draw the names that a campaign may draw; null if the plan leaves that to the default
+ * @param never what a campaign must not draw: each is one name, or several that may not meet
+ * @param defined those that the plan or its files define, and those in use, by name
+ */
+public record Ingredients(
+    List<IngredientDefinition> use,
+    @Nullable List<String> draw,
+    List<List<String>> never,
+    Map<String, IngredientDefinition> defined) {
+  public static final Ingredients NONE = new Ingredients(List.of(), null, List.of(), Map.of());
+
+  /** In {@code draw}, it stands for every ingredient. */
+  public static final String ALL = "all";
+
+  public List<String> names() {
+    return use.stream().map(IngredientDefinition::name).toList();
+  }
+
+  /** All that the plan can name. Its own definition of a name replaces the bundled one. */
+  public Map<String, IngredientDefinition> known(String storeKind) {
+    Map<String, IngredientDefinition> known = new TreeMap<>(IngredientReader.bundled(storeKind));
+    known.putAll(defined);
+    return known;
+  }
+
+  /** Those in use that the adapter has to run. */
+  List<Ingredient> withStatements() {
+    return use.stream()
+        .map(IngredientDefinition::ingredient)
+        .filter(one -> one.kind() != Ingredient.Kind.SETTING)
+        .toList();
+  }
+
+  /** The definitions are written out, so that the plan shows its SQL and needs no other file. */
+  void write(ObjectNode root) {
+    ObjectNode to = root.objectNode();
+    names().forEach(name -> to.withArrayProperty("use").add(name));
+    if (draw != null) {
+      draw.forEach(to.putArray("draw")::add);
+    }
+    never.forEach(names -> to.withArrayProperty("never").add(String.join(" + ", names)));
+    defined.forEach(
+        (name, one) -> to.withObjectProperty("define").set(name, one.source().deepCopy()));
+    if (!to.isEmpty()) {
+      root.set("ingredients", to);
+    }
+  }
+}

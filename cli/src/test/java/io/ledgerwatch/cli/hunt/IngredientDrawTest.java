@@ -1,0 +1,105 @@
+package io.ledgerwatch.cli.hunt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.PlanFile;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The ingredients that a campaign draws, and those that a shrink drops. No server is needed. */
+class IngredientDrawTest {
+  private static final PlanFile BASE =
+      PlanFile.of(
+          "plan",
+          """
+          [ingredients.define]
+          small = { kind = "setting", group = "size", needs = { "bank.accounts" = 100 } }
+          large = { kind = "setting", group = "size", needs = { "bank.accounts" = 9000 } }
+          hot = { kind = "setting", needs = { "load.skew" = 1.5 } }
+          even = { kind = "setting", needs = { "load.skew" = 0 } }
+          dear = { kind = "setting", needs = { "load.max_amount" = 50 } }
+          """);
+
+  @Test
+  void eachSeedHasOneOfAGroupAndIsAPlanThatReadsBackTheSame() {
+    assertThat(plans(BASE))
+        .isEqualTo(plans(BASE))
+        .allSatisfy(
+            plan -> {
+              assertThat(plan.bank().accounts())
+                  .isEqualTo(names(plan).contains("small") ? 100 : 9000);
+              assertThat(PlanFile.of("seed", plan.toToml()).plan()).isEqualTo(plan);
+            })
+        .noneMatch(plan -> names(plan).containsAll(List.of("hot", "even")))
+        .flatExtracting(IngredientDrawTest::names)
+        .containsOnly("small", "large", "hot", "even", "dear");
+  }
+
+  @Test
+  void whatThePlanSetsItselfIsNotDrawnOver() {
+    PlanFile file = BASE.set("bank.accounts=100").set("load.skew=0.9");
+
+    assertThat(plans(file)).flatExtracting(IngredientDrawTest::names).containsOnly("dear");
+    assertThat(new IngredientDraw(file).leftOut())
+        .contains("large, small: the plan sets bank.accounts itself");
+  }
+
+  @Test
+  void aPlanCanForbidAnIngredientOrACombination() {
+    PlanFile file = BASE.set("ingredients.never=['even', 'small + hot']");
+
+    assertThat(plans(file))
+        .noneMatch(plan -> names(plan).containsAll(List.of("small", "hot")))
+        .flatExtracting(IngredientDrawTest::names)
+        .containsOnly("small", "large", "hot", "dear");
+    assertThat(new IngredientDraw(file).leftOut()).hasSize(2);
+  }
+
+  @Test
+  void aTeamsOwnClusterGetsOnlyWhatItsPlanTurnsOn() {
+    PlanFile own = BASE.set("store={kind='etcd', endpoints=['db:2379']}");
+
+    assertThat(plans(own)).containsOnly(own.plan());
+    assertThat(plans(own.set("ingredients.draw=['hot']")))
+        .flatExtracting(IngredientDrawTest::names)
+        .containsOnly("hot");
+  }
+
+  @Test
+  void aPlanWithObjectivesGetsNoneUnlessItAsks() {
+    PlanFile timed = BASE.set("objectives.max_p99=1s");
+
+    assertThat(new IngredientDraw(timed).names()).isEmpty();
+    assertThat(new IngredientDraw(timed.set("ingredients.draw=['all']")).names()).hasSize(5);
+  }
+
+  @Test
+  void aShrinkDropsEachSettingWithItsKeysAndNeverGrowsTheBank() {
+    Plan plan = BASE.set("ingredients.use=['large', 'hot', 'dear']").plan();
+
+    assertThat(FewerIngredients.of(plan))
+        .allSatisfy(
+            one -> {
+              assertThat(one.bank().accounts()).isEqualTo(9000);
+              assertThat(one.bank().skew()).isEqualTo(names(one).contains("hot") ? 1.5 : 0.9);
+            })
+        .extracting(IngredientDrawTest::names)
+        .containsExactly(List.of("large"), List.of("large", "dear"), List.of("large", "hot"));
+    assertThat(Smaller.fewerAccounts(plan))
+        .isNotEmpty()
+        .allSatisfy(
+            one ->
+                assertThat(names(PlanFile.of("smaller", one.toToml()).plan()))
+                    .containsExactly("hot", "dear"));
+  }
+
+  private static List<Plan> plans(PlanFile file) {
+    return LongStream.rangeClosed(1, 40).mapToObj(new IngredientDraw(file)::plan).toList();
+  }
+
+  private static List<String> names(Plan plan) {
+    return plan.store().ingredients().names();
+  }
+}

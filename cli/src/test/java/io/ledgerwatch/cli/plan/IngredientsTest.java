@@ -1,0 +1,83 @@
+package io.ledgerwatch.cli.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ledgerwatch.api.Ingredient;
+import io.ledgerwatch.api.Style;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class IngredientsTest {
+  private static final PlanFile POSTGRESQL = PlanFile.of("plan", "store.kind = 'postgresql'");
+
+  @Test
+  void aPlanThatNamesNoneHasNone() {
+    assertThat(POSTGRESQL.plan().store().settings().ingredients()).isEmpty();
+    assertThat(POSTGRESQL.plan().toToml()).doesNotContain("ingredients");
+  }
+
+  @Test
+  void keysThatThePlanLeavesOutGetAValueThatSuitsEveryIngredient() {
+    Plan plan =
+        POSTGRESQL.set("ingredients.use=['read-then-write', 'serializable', 'even-load']").plan();
+
+    assertThat(plan.store().style()).isEqualTo(Style.RELATIVE);
+    assertThat(plan.store().options()).containsEntry("isolation", "serializable");
+    assertThat(plan.bank().skew()).isZero();
+    assertThat(plan.store().settings().ingredients())
+        .extracting(Ingredient::name)
+        .containsExactly("read-then-write");
+    assertThat(PlanFile.of("again", plan.toToml()).plan().toToml()).isEqualTo(plan.toToml());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'merge'           | load.style=locking | needs load.style = relative, but it is locking
+          'read-then-write' | store.options.isolation=read-committed | repeatable-read or serializable
+          'read-committed', 'read-then-write' | seed=1 | but it is read-committed
+          'ten-accounts'    | bank.accounts=11 | needs bank.accounts = 10
+          'balance-index'   | store.endpoints=['db:5432'] | needs a throwaway cluster
+          'merj'            | seed=1 | did you mean "merge"
+          'merge'           | ingredients.never=['merge + vacum'] | did you mean "vacuum"
+          'merge'           | ingredients.define.x={kind='upkeep'} | x.sql: is missing
+          'merge'           | ingredients.define.x={kind='setting', needs={'hooks.on_violation'='x'}} | expected a key of bank
+          """)
+  void whatIsUnsafeOrUnknownIsRefused(String use, String setting, String cause) {
+    assertThatThrownBy(POSTGRESQL.set("ingredients.use=[" + use + "]").set(setting)::plan)
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining(cause);
+  }
+
+  @Test
+  void aTeamsOwnFileIsWrittenIntoThePlanThatARunKeeps(@TempDir Path dir) throws IOException {
+    Path ours = dir.resolve("ours.toml");
+    Files.writeString(ours, "[nightly]\nkind = 'upkeep'\nsql = ['VACUUM {account}']");
+    Files.writeString(
+        dir.resolve("plan.toml"),
+        "store.kind = 'postgresql'\ningredients = { files = ['ours.toml'], use = ['nightly'] }");
+    String kept = PlanFile.read(dir.resolve("plan.toml")).plan().toToml();
+    Files.delete(ours);
+
+    assertThat(PlanFile.of("kept", kept).plan().store().settings().ingredients())
+        .flatExtracting(Ingredient::sql)
+        .containsExactly("VACUUM {account}");
+  }
+
+  @Test
+  void everyBundledIngredientThatTouchesTheServerCitesItsManual() {
+    assertThat(IngredientReader.bundled("postgresql").values())
+        .filteredOn(one -> one.kind() != Ingredient.Kind.SETTING || one.group().isEmpty())
+        .isNotEmpty()
+        .allMatch(one -> one.source().path("manual").asString("").startsWith("https://"));
+  }
+}

@@ -1,0 +1,89 @@
+package io.ledgerwatch.cli.stores;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.Ingredient.Kind;
+import io.ledgerwatch.api.kit.Release;
+import io.ledgerwatch.cli.plan.IngredientDefinition;
+import io.ledgerwatch.cli.plan.Ingredients;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Runs with ingredients, against real PostgreSQL servers. */
+class IngredientsIT {
+  @TempDir Path dir;
+
+  @BeforeAll
+  static void installed() {
+    Program.assumeInstalled("psql", "pg_config");
+  }
+
+  /** At repeatable read every spelling is safe, and no statement is tried again after a wait. */
+  @Test
+  void everyBundledSpellingCommitsUnderEveryShapeAndKeepsTheBooks() throws Exception {
+    String use =
+        Ingredients.NONE.known("postgresql").values().stream()
+            .filter(one -> one.kind() == Kind.SPELLING || one.kind() == Kind.SHAPE)
+            .filter(one -> one.leastRelease().isBelow(new Release(16, 0, 0)))
+            .map(IngredientDefinition::name)
+            .collect(Collectors.joining("', '", "ingredients.use=['", "']"));
+    try (Run run =
+        Run.openEnded(
+            dir,
+            "postgresql.toml",
+            use,
+            "store.options.isolation=repeatable-read",
+            "load.fee=1",
+            "load.fee_accounts=1000")) {
+      run.awaitLoad();
+      JsonNode report = run.finishAfter(500).expectPass();
+
+      assertThat(report.at("/coverage/ingredients"))
+          .hasSizeGreaterThan(30)
+          .allMatch(one -> one.get("worked").asLong() > 0);
+    }
+  }
+
+  @Test
+  void aSpellingThatDropsALegFailsTheRun() throws Exception {
+    String careless =
+        "ingredients={use=['careless'], define.careless={kind='spelling', sql=["
+            + "'UPDATE {account} SET balance = balance + {change} WHERE id = {id} AND {change} < 0']}}";
+    try (Run run = Run.openEnded(dir, "postgresql.toml", careless)) {
+      assertThat(run.expectViolation().get("kind").asString()).isEqualTo("missing-leg");
+    }
+  }
+
+  @Test
+  void aSpellingNeverOverdrawsAndAJobThatAlwaysFailsIsNoCoverage() throws Exception {
+    String use =
+        "ingredients={use=['upsert', 'broken', 'quick'],"
+            + " define.broken={kind='upkeep', rest='10ms', sql=['SELECT 1 / 0']},"
+            + " define.quick={kind='upkeep', rest='10ms', sql=['VACUUM {account}']}}";
+    try (Run run =
+        Run.openEnded(dir, "postgresql.toml", use, "bank.accounts=10", "bank.total=50")) {
+      run.awaitLoad();
+      JsonNode uses = run.finishAfter(500).expectPass().at("/coverage/ingredients");
+
+      assertThat(uses.at("/1/worked").asLong()).isZero();
+      assertThat(uses.at("/1/error").asString()).contains("division by zero");
+      assertThat(uses.at("/2/worked").asLong()).isPositive();
+      assertThat(dir.resolve("run/report.html")).content().contains("broken failed every time");
+    }
+  }
+
+  @Test
+  void anIngredientOfALaterReleaseIsRefused() throws Exception {
+    String use =
+        "ingredients={use=['new'], define.new={kind='upkeep', least_release='99', sql=['x']}}";
+    String plan = Program.ROOT.resolve("examples/postgresql.toml").toString();
+
+    assertThat(Program.ledgerwatch(dir, Map.of(), "check", plan, "--set", use).expect(2))
+        .contains("\"new\" needs release 99.0 or later");
+  }
+}
