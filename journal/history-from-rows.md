@@ -28,6 +28,7 @@ The trial of the third option met these only in runs, and `doctor` passed the fi
 
 ## Smaller decisions
 
+- **Balances are read back.** At first the journal had the balance that was sent. With a trigger that dropped one leg on MySQL 8.0, the run then failed as `undone-commit`, named no transfer, and said that the row "later went back", which it had not. So each write of a balance is followed by a read, at the price of one more round trip for each leg. The style `relative` still works out the old balance from the new one, because a lock beforehand would remove the race that this style tests.
 - **No list of errors.** A failure before `COMMIT` is a refusal once the transaction is rolled back. MySQL keeps a transaction open after a lock's timeout, and some drivers commit on `close`, so a connection that cannot roll back is aborted.
 - **Journal rows are deleted one id at a time,** in a batch. InnoDB would make a range, or a list that it answers by a scan, wait for rows that are not committed yet.
 - **`journal = true` is a second adapter of the same kind** (`AdapterVariant`), and not a branch in each method of the first. Nothing chooses it but the option, because a nightly job whose login loses a right would otherwise pass with fewer checks.

@@ -43,6 +43,7 @@ final class JournalStore implements Store, Pins {
   private static final CopyKind KIND = new CopyKind(CopyKind.History.OWN, false, true, false);
 
   private final JdbcCluster cluster;
+  private final Style style;
   private final JournalTables tables;
   private final JournalHistory journal;
   private final JournalWriter writer;
@@ -55,6 +56,7 @@ final class JournalStore implements Store, Pins {
 
   JournalStore(JdbcCluster cluster, Style style) {
     this.cluster = cluster;
+    this.style = style;
     tables = cluster.tables();
     journal = new JournalHistory(tables);
     writer = new JournalWriter(cluster, style);
@@ -97,6 +99,10 @@ final class JournalStore implements Store, Pins {
         "A transfer that is lost before the next heartbeat never has a position. Damage to a journal row before that heartbeat cannot be told from damage to the rows that it lists.");
     notes.add(
         "Rows were read by their keys, and were not compared with a scan that uses no index.");
+    if (style == Style.RELATIVE) {
+      notes.add(
+          "The journal worked out each old balance from the new one, so a dropped leg cannot be tied to its transfer.");
+    }
     copies.forEach(
         (name, copy) -> {
           if (copy.server.balances()) {

@@ -27,8 +27,24 @@ record RowWrites(JournalTables tables, Style style) {
           : readThenWrite(connection, key, difference);
     }
     return replace(connection, key, expected, value)
-        ? Optional.of(new RowImages(key, expected, value))
+        ? Optional.of(asStored(connection, key, expected, value))
         : Optional.empty();
+  }
+
+  /**
+   * A balance is read back. If the database has dropped or changed the write, the journal then
+   * shows that in this very commit, and the finding can name its transfer.
+   */
+  private RowImages asStored(
+      Connection connection, long key, byte @Nullable [] before, byte @Nullable [] written)
+      throws SQLException {
+    if (SqlTable.of(key) != SqlTable.ACCOUNT) {
+      return new RowImages(key, before, written);
+    }
+    return new RowImages(
+        key,
+        before,
+        balance(connection, tables.lockAccount(), key).map(RowImages::bytes).orElse(null));
   }
 
   private boolean replace(
@@ -86,7 +102,10 @@ record RowWrites(JournalTables tables, Style style) {
             "UPDATE " + accounts() + " SET balance = ? WHERE id = ?",
             after,
             Keys.index(key));
-    return overwritten.filter(any -> written == 1).map(before -> images(key, before, after));
+    return overwritten.isPresent() && written == 1
+        ? Optional.of(
+            asStored(connection, key, RowImages.bytes(overwritten.get()), RowImages.bytes(after)))
+        : Optional.empty();
   }
 
   private static Optional<Long> balance(Connection connection, String query, long key)

@@ -137,6 +137,15 @@ class JournalStoreIT {
   }
 
   @Test
+  void aLegThatTheDatabaseDropsIsListedAsItWasStoredAndNotAsItWasSent() throws Exception {
+    open(Style.CONDITIONAL);
+    servers.dropWritesTo(1);
+    commit("0:100:90", "1:100:110");
+    heartbeat();
+    assertThat(changes("primary", 1, 3)).containsExactly("2 0:100:90", "2 1:100:100");
+  }
+
+  @Test
   void aTransferThatTimesOutOnItsSecondLegIsRefusedAndItsFirstLegNeverCommits() throws Exception {
     open(Style.RELATIVE);
     try (Connection unused = lockAccount(1)) {

@@ -127,6 +127,23 @@ final class OrdinaryLogin {
     }
   }
 
+  /** From now on, an update of this account reports success and changes nothing. */
+  void dropWritesTo(long account) throws SQLException {
+    if (postgres) {
+      sql(
+          PRIMARY,
+          "CREATE OR REPLACE FUNCTION public.keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END'");
+    }
+    String action =
+        postgres
+            ? "WHEN (NEW.id = %d) EXECUTE FUNCTION public.keep()"
+            : "SET NEW.balance = IF(NEW.id = %d, OLD.balance, NEW.balance)";
+    sql(
+        PRIMARY,
+        "CREATE TRIGGER %skeep BEFORE UPDATE ON ledgerwatch.account FOR EACH ROW %s"
+            .formatted(postgres ? "" : "ledgerwatch.", action.formatted(account)));
+  }
+
   boolean someoneWaitsForALock() throws SQLException {
     String waiting =
         postgres
