@@ -21,10 +21,10 @@ The trial of the third option met these only in runs, and `doctor` passed the fi
 
 | trap | what the adapter does | test |
 |---|---|---|
-| A standby can show a commit long before the primary does, and so before its cut. A raw snapshot then gave a false `wrong-read`. | It undoes the commits with no position on every reader. | `JournalStoreIT.aReplicasSnapshotLacks...` |
-| Undoing them on a writer hid a split brain. | A writer's snapshot is raw. | `JournalStoreIT.aWritersSnapshotShows...` |
+| A standby can show a commit long before the primary does, and so before its cut. A raw snapshot then gave a false `wrong-read`. | It undoes the commits with no position on every reader. | `JournalOnServers.aReplicasSnapshotLacks...` |
+| Undoing them on a writer hid a split brain. | A writer's snapshot is raw. | `JournalOnServers.aWritersSnapshotShows...` |
 | Old reads that the adapter made up put damage before the time at which it was done. | It has no old reads. | `JournalRunsIT.aBalanceThatIsChangedByHand...` |
-| With the balance that was read as the before image, a lost update was blamed on its victim. | It locks and reads the row again just before it writes. | `JournalStoreIT.aLostUpdateIsListed...` |
+| With the balance that was read as the before image, a lost update was blamed on its victim. | It locks and reads the row again just before it writes. | `JournalOnServers.aLostUpdateIsListed...` |
 
 ## Smaller decisions
 

@@ -109,6 +109,11 @@ final class Model extends ForwardingStore implements Notebook {
   }
 
   @Override
+  public List<String> blindSpots() {
+    return List.of();
+  }
+
+  @Override
   public Optional<Mark> mark(String follower) {
     return Optional.ofNullable(mark);
   }

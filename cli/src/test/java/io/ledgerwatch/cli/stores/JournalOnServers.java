@@ -23,7 +23,6 @@ import io.ledgerwatch.api.Values;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -32,40 +31,33 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.AfterParameterizedClassInvocation;
-import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The adapter {@code sql}, call by call, on real servers. */
-@ParameterizedClass
-@ValueSource(strings = {"postgresql", "mariadb"})
-class JournalStoreIT {
+abstract class JournalOnServers {
   private static final long HEARTBEAT = Keys.of(Keys.MARKERS, 0);
   private static final StoreAdapter.Needs NEEDS =
       new StoreAdapter.Needs(3, 1, Duration.ZERO, Duration.ZERO);
   private static final KeyRange ACCOUNTS = KeyRange.table(Keys.ACCOUNTS);
 
-  @TempDir static Path folders;
+  @TempDir static Path folder;
   private static OrdinaryLogin servers;
+  private static String dialect;
 
-  @Parameter String dialect;
   @TempDir Path dir;
   private Store store;
   private int heartbeats;
 
-  @BeforeParameterizedClassInvocation
-  static void start(String dialect) throws Exception {
-    Files.setPosixFilePermissions(folders, PosixFilePermissions.fromString("rwx--x--x"));
-    servers = new OrdinaryLogin(Files.createDirectory(folders.resolve(dialect)), dialect);
+  static void start(String bundledDialect) throws Exception {
+    dialect = bundledDialect;
+    servers = new OrdinaryLogin(folder, dialect);
     servers.start();
   }
 
-  @AfterParameterizedClassInvocation
+  @AfterAll
   static void stop() throws Exception {
     servers.stop();
   }
