@@ -155,6 +155,10 @@ public final class Explanation {
             .map(value -> value.getKey() + " on " + names(value.getValue()))
             .collect(Collectors.joining("; "));
     String expected = Objects.toString(account.expected(), "");
+    if (expected.startsWith("-") && account.actual().containsValue(expected)) {
+      return "Account %d is below zero: a transfer took more than it had. It has %s."
+          .formatted(account.account(), held);
+    }
     String has = onlyRead ? "was read with" : "has";
     return expected.isEmpty()
         ? "Account %d %s %s.".formatted(account.account(), has, held)

@@ -104,7 +104,7 @@ public record Violation(
       @Nullable Long actual,
       Map<String, @Nullable String> onCopies) {
 
-    /** Whether a copy holds anything but what is expected. */
+    /** Whether a copy holds anything but what is expected, or a balance below zero. */
     public boolean wrongOn(String copy) {
       return wrong(expected, onCopies, copy);
     }
@@ -214,6 +214,7 @@ public record Violation(
   private static boolean wrong(
       @Nullable Long expected, Map<String, @Nullable String> rows, String copy) {
     return rows.containsKey(copy)
-        && !Objects.equals(rows.get(copy), expected == null ? null : expected.toString());
+        && ((expected != null && expected < 0)
+            || !Objects.equals(rows.get(copy), expected == null ? null : expected.toString()));
   }
 }

@@ -10,6 +10,8 @@ import static io.ledgerwatch.audit.judge.Court.ruling;
 import static io.ledgerwatch.audit.judge.Court.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.Explanation;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
@@ -85,6 +87,19 @@ class StepRuleTest {
 
     assertThat(anomaly.kind()).isEqualTo(Kind.MALFORMED_ROW);
     assertThat(anomaly.accounts()).isEmpty();
+  }
+
+  @Test
+  void anOverdraftIsSaidToBeBelowZero() {
+    Exhibit overdraft = step(RECEIPT, row(1, "3", "-2"), CREDIT);
+    Judge judge = new Judge(Court.PLAIN);
+    List<Filing> filings =
+        Filings.merge(judge, List.of(Court.entry(overdraft).getValue()), List.of());
+
+    Finding finding = Grouping.entries(judge, filings, SearchExtent.NONE).get(0).finding();
+
+    assertThat(Explanation.of(finding))
+        .contains("Account 1 is below zero: a transfer took more than it had. It has -2 on b.");
   }
 
   @Test

@@ -88,7 +88,7 @@ public final class Inquiry {
           } else if (answer instanceof Answer.Contradicted found) {
             advance(one, new Suspicion.Proven(WrongReads.one(one.copy(), found.row())));
           } else if (answer instanceof Answer.ForTheAudit passed) {
-            advance(one, passed.doubt());
+            advance(one, passed.doubt().of(one.copy()));
           } else if (failure == null && answer.clears()) {
             keeper.learn(Facts.of(known().clearing(one)));
           }

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What to ask the store about a read that looked wrong. A damaged row looks the same at first, so
@@ -42,8 +43,10 @@ public sealed interface Question extends Suspicion.OfARead
   CompletableFuture<Answer> ask(CopyCalls copy);
 
   /**
-   * An account had no possible balance. If a commit spoiled it, it stays so: no transfer writes
-   * over it.
+   * An account had no possible balance. A row that is absent or no number stays so if a commit
+   * spoiled it, since no transfer writes over it. But a store may add a later transfer to a number
+   * that is beyond the bank's limits, as after an overdraft. A later balance then proves nothing,
+   * and the read was wrong only if the audit finds no such commit.
    *
    * @param notBefore the lowest position at which a balance contradicts the read
    */
@@ -51,13 +54,19 @@ public sealed interface Question extends Suspicion.OfARead
     @Override
     public CompletableFuture<Answer> ask(CopyCalls copy) {
       return copy.readNow(new long[] {read.key()})
-          .thenApply(
+          .thenCompose(
               now ->
                   now.version() >= notBefore
                           && CopyCalls.isBalance(now.values(), 0)
                           && !Objects.equals(Text.of(now.values(), 0), read.got())
-                      ? Contradicted.by(read, now.values(), 0)
-                      : new StillWrong(this));
+                      ? judge(Contradicted.by(read, now.values(), 0), copy)
+                      : CompletableFuture.completedFuture(new StillWrong(this)));
+    }
+
+    private CompletableFuture<Answer> judge(Contradicted later, CopyCalls copy) {
+      return String.valueOf(read.got()).matches("-?[1-9][0-9]*")
+          ? NextHeartbeat.unlessStored(copy.copy(), later.row()).ask(copy)
+          : CompletableFuture.completedFuture(later);
     }
   }
 
@@ -199,6 +208,13 @@ public sealed interface Question extends Suspicion.OfARead
    * becomes the doubt's {@code until}.
    */
   record NextHeartbeat(ReadDoubt doubt, long ordinal) implements Question {
+    /** For a read that was wrong unless the audit finds that the copy had stored a wrong row. */
+    static NextHeartbeat unlessStored(@Nullable String copy, Row read) {
+      return new NextHeartbeat(
+          new ReadDoubt(WrongReads.one(copy, read), Heartbeat.NONE, Heartbeat.NONE, null, false),
+          1);
+    }
+
     @Override
     public Row read() {
       return doubt.read();

@@ -46,6 +46,15 @@ public record ReadDoubt(
     return new ReadDoubt(reads, since, later, receipt, usual, unprovable, shownIn);
   }
 
+  /**
+   * The same, as reads of the copy that gave them. If the store does not say which that was, the
+   * first member is asked in its place, and must not be blamed for that.
+   */
+  ReadDoubt of(@Nullable String copy) {
+    WrongReads its = new WrongReads(copy, reads.reads(), reads.millis(), reads.rows());
+    return new ReadDoubt(its, since, until, receipt, usual, unprovable, shownIn);
+  }
+
   public ReadDoubt in(CopyState state) {
     return Lives.goesForward(state)
         ? new ReadDoubt(reads, since, until, receipt, usual, unprovable, state)

@@ -1,7 +1,6 @@
 package io.ledgerwatch.harness.reads;
 
 import io.ledgerwatch.api.CopyState;
-import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.wire.Loop;
@@ -140,8 +139,7 @@ final class Suspects {
   }
 
   private Question forTheAudit(Row read) {
-    return new Question.NextHeartbeat(
-        new ReadDoubt(WrongReads.one(copy, read), Heartbeat.NONE, Heartbeat.NONE, null, false), 1);
+    return Question.NextHeartbeat.unlessStored(copy, read);
   }
 
   /** Takes an answer that has just come, and is contradicted already. */
@@ -180,7 +178,7 @@ final class Suspects {
 
   private void take(Episode episode, Suspicion saved, Answer answer) {
     if (answer instanceof Answer.ForTheAudit passed && episode.doubts++ < MAX_ROWS) {
-      book.replace(saved, passed.doubt());
+      book.replace(saved, passed.doubt().of(copy));
       return;
     }
     if (answer instanceof Answer.Contradicted found) {

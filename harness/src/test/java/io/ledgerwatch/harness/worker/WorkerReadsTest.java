@@ -164,7 +164,7 @@ class WorkerReadsTest {
   @ValueSource(ints = {Keys.ACCOUNTS, Keys.RECEIPTS})
   void aMemberMustGiveBalancesAndTheReceiptsThatWereWritten(int table) {
     startWithNoPast();
-    String form = table == Keys.ACCOUNTS ? "-1%s" : "%s000";
+    String form = table == Keys.ACCOUNTS ? "x%s" : "%s000";
     store.garble =
         (key, value) ->
             Keys.table(key) == table
