@@ -111,7 +111,7 @@ final class FaultDraw {
       turn.add(0, draw(ofChunks.get(random.nextInt(ofChunks.size())), Electing.NEVER, random));
     }
     List<Drawn> list = new ArrayList<>();
-    long left = base.duration().toMillis() - turn.stream().mapToLong(Drawn::likelyMillis).sum();
+    long left = start.duration().toMillis() - turn.stream().mapToLong(Drawn::likelyMillis).sum();
     while (true) {
       Drawn next =
           draw(moves.get(random.nextInt(moves.size())), electing.orElse(Electing.NEVER), random);

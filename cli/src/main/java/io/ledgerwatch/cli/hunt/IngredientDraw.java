@@ -6,6 +6,7 @@ import io.ledgerwatch.cli.plan.Ingredients;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.store.Adapters;
 import io.ledgerwatch.cli.store.IngredientChecks;
 import io.ledgerwatch.report.Objectives;
 import java.util.ArrayList;
@@ -31,12 +32,15 @@ final class IngredientDraw {
   /** One seed in this many has no spelling, and so tests the adapter's own way of writing. */
   private static final int UNSPELLED = 8;
 
-  private static final int MOST_SHAPES = 3;
+  private static final int MOST_SHAPES = 6;
   private static final int MOST_JOBS = 2;
   private static final int MOST_LONE_SETTINGS = 2;
 
-  /** Ten hot accounts, or a rewrite that locks its table, let few transfers through. */
-  private static final double MIN_LOAD = 0.02;
+  /** Ten hot accounts let few transfers through, whatever rate the plan asks for. */
+  private static final double LEAST_RATE = 5;
+
+  /** An ingredient's bug strikes within seconds, so many short seeds find more than a few long. */
+  private static final String DURATION = "15s";
 
   private final PlanFile file;
   private final Plan base;
@@ -96,9 +100,17 @@ final class IngredientDraw {
         random.nextInt(MOST_LONE_SETTINGS + 1),
         is(Kind.SETTING).and(one -> one.group().isEmpty()),
         random);
-    return use.equals(given.names())
-        ? base
-        : using(use).set("pass.min_load=" + Math.min(MIN_LOAD, base.pass().minLoad())).plan();
+    return use.equals(given.names()) ? base : fitted(using(use)).plan();
+  }
+
+  private PlanFile fitted(PlanFile drawn) {
+    double minLoad = Math.min(base.pass().minLoad(), LEAST_RATE / Math.max(1, base.load().rate()));
+    boolean timed =
+        file.sets("duration")
+            || !base.faults().isEmpty()
+            || !base.bugs().isEmpty()
+            || !base.checks().isEmpty();
+    return (timed ? drawn : drawn.set("duration=" + DURATION)).set("pass.min_load=" + minLoad);
   }
 
   private static Predicate<IngredientDefinition> is(Kind kind) {
@@ -140,7 +152,19 @@ final class IngredientDraw {
         return Optional.of("the plan's checks may count on the size of the bank");
       }
     }
-    return objection(given.names(), one.name());
+    return objection(given.names(), one.name()).or(() -> refusalOfOptions(one));
+  }
+
+  /** It may start the server's program, so it is asked once for each ingredient, not each seed. */
+  private Optional<String> refusalOfOptions(IngredientDefinition one) {
+    try {
+      if (one.needs().keySet().stream().anyMatch(key -> key.startsWith("store."))) {
+        Adapters.validate(using(given.names(), one.name()).plan(), true);
+      }
+      return Optional.empty();
+    } catch (UsageException refused) {
+      return Optional.of(String.valueOf(refused.getMessage()));
+    }
   }
 
   private Optional<String> objection(List<String> use, String added) {
@@ -160,7 +184,9 @@ final class IngredientDraw {
     }
   }
 
-  private PlanFile using(List<String> names) {
-    return file.set(names.stream().collect(Collectors.joining("', '", "ingredients.use=['", "']")));
+  private PlanFile using(List<String> names, String... more) {
+    return file.set(
+        Stream.concat(names.stream(), Stream.of(more))
+            .collect(Collectors.joining("', '", "ingredients.use=['", "']")));
   }
 }

@@ -44,7 +44,7 @@ final class IngredientReader {
       if (!one.ownCluster() && !root.table("store").texts("endpoints").isEmpty()) {
         throw table.error(
             "use",
-            "\"%s\" may leave something that `clean` does not remove, so it needs a throwaway cluster"
+            "\"%s\" needs a throwaway cluster, as it is not marked own_cluster: it may leave something behind, or disturb others"
                 .formatted(one.name()));
       }
     }

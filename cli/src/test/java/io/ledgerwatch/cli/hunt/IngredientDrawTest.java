@@ -47,6 +47,12 @@ class IngredientDrawTest {
   }
 
   @Test
+  void seedsAreShortUnlessThePlanSaysHowLong() {
+    assertThat(plans(BASE)).allMatch(plan -> plan.duration().toSeconds() == 15);
+    assertThat(plans(BASE.set("duration=60s"))).allMatch(plan -> plan.duration().toSeconds() == 60);
+  }
+
+  @Test
   void aPlanCanForbidAnIngredientOrACombination() {
     PlanFile file = BASE.set("ingredients.never=['even', 'small + hot']");
 
