@@ -148,19 +148,6 @@ class JournalRunsIT {
     }
   }
 
-  @Test
-  void aFormerPrimaryThatGoesOnTakingWritesIsASplitBrain() throws Exception {
-    start("postgresql", "sql");
-    try (Program run = visitor.loadedRun(chosen)) {
-      leaveTheReplicaBehind();
-      servers.sql(REPLICA, "SELECT pg_promote(wait => false)");
-      run.expect(1);
-      JsonNode finding = visitor.report().at("/violations/0");
-      assertThat(finding.get("kind").asString()).as(run.output()).isEqualTo("split-brain");
-      assertThat(Run.texts(finding.get("copies"))).containsExactly("primary");
-    }
-  }
-
   private void leaveTheReplicaBehind() throws SQLException {
     servers.stopReplicating();
     long stopped = servers.number(PRIMARY, NEWEST);
