@@ -31,6 +31,13 @@ import java.util.stream.LongStream;
  */
 public class BlockingStore implements Store {
   private static final int READ_THREADS = 8;
+
+  /**
+   * During an outage a worker keeps up to 32 single tries open beside its load, and each may hang
+   * on a shard that is down. A try that queued behind them would make the outage seem longer.
+   */
+  private static final int FEWEST_LATEST_READ_THREADS = 40;
+
   private static final Duration COMMIT_WAIT = Duration.ofSeconds(1);
   private static final int FILL_THREADS = 8;
 
@@ -52,7 +59,8 @@ public class BlockingStore implements Store {
     open = new Semaphore(inFlight, true);
     commits = new Pool("commit", inFlight, COMMIT_WAIT);
     latestReads =
-        new Pool("read-latest", Math.max(READ_THREADS, inFlight / 4), Duration.ofSeconds(2));
+        new Pool(
+            "read-latest", Math.max(FEWEST_LATEST_READ_THREADS, inFlight), Duration.ofSeconds(2));
     stream = new RotatingStream(members.stream().map(BlockingStore::followerFeeds).toList());
     for (Member member : members) {
       String name = copyName(copies.size());

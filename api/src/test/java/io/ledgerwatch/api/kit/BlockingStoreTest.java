@@ -11,7 +11,6 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -92,9 +91,6 @@ class BlockingStoreTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "reads that wait for one shard take every thread, so the others seem to be out too",
-      failsWith = "a row of a shard that is up")
   void readsOfAShardThatIsDownHoldUpNoOthers() {
     memory.silent = List.of(Keys.name(1));
     try (BlockingStore wide = new BlockingStore(List.of(memory), memory, 32)) {
