@@ -5,12 +5,32 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** One line of {@code SHOW BINLOG EVENTS}. */
-public record BinlogEvent(String type, long start, long end, String info) {
+/**
+ * One line of {@code SHOW BINLOG EVENTS}. It has no end, because from release 11.4 MariaDB gives 0
+ * as the {@code End_log_pos} of the events inside a transaction.
+ */
+public record BinlogEvent(String type, long start, String info) {
   private static final Pattern GTID = Pattern.compile("GTID ([0-9]+-[0-9]+-[0-9]+)");
+
+  /**
+   * Consecutive events of one file.
+   *
+   * @param next where the following event starts; empty if the file has no more
+   */
+  public record Page(List<BinlogEvent> events, OptionalLong next) {}
+
+  /** At most so many events from an offset, with the place at which to go on. */
+  public static Page page(Connection connection, String file, long offset, int most)
+      throws SQLException {
+    List<BinlogEvent> events = list(connection, file, offset, most + 1);
+    return events.size() > most
+        ? new Page(events.subList(0, most), OptionalLong.of(events.get(most).start))
+        : new Page(events, OptionalLong.empty());
+  }
 
   public static List<BinlogEvent> list(Connection connection, String file, long offset, int most)
       throws SQLException {
@@ -20,7 +40,6 @@ public record BinlogEvent(String type, long start, long end, String info) {
             new BinlogEvent(
                 row.getString("Event_type"),
                 row.getLong("Pos"),
-                row.getLong("End_log_pos"),
                 String.valueOf(row.getString("Info"))),
         "SHOW BINLOG EVENTS IN ? FROM ? LIMIT " + most,
         file,

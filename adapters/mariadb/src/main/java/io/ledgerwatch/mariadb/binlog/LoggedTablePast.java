@@ -149,15 +149,15 @@ record LoggedTablePast(
     List<String> found = new ArrayList<>();
     for (long next = from; next < to; ) {
       long offset = next;
-      List<BinlogEvent> events =
-          connections.call(on -> BinlogEvent.list(on, file, offset, EVENTS_PER_QUERY));
-      events.stream()
+      BinlogEvent.Page page =
+          connections.call(on -> BinlogEvent.page(on, file, offset, EVENTS_PER_QUERY));
+      page.events().stream()
           .filter(event -> event.start() < to && event.type().equals("Query"))
           .map(BinlogEvent::info)
           .filter(ALTERATION.asPredicate())
           .filter(statement -> lower(statement).contains(lower(database.name())))
           .forEach(found::add);
-      next = events.size() < EVENTS_PER_QUERY ? to : events.get(events.size() - 1).end();
+      next = page.next().orElse(to);
     }
     return found;
   }

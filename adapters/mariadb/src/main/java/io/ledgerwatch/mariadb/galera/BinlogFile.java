@@ -56,16 +56,15 @@ record BinlogFile(String name, long first, long limit, Head head) {
 
   private static BinlogFile read(Connection connection, long domain, String name, long limit)
       throws SQLException {
-    List<BinlogEvent> events = BinlogEvent.list(connection, name, 4, EVENTS_PER_QUERY);
-    Head head = head(events, domain, name);
+    BinlogEvent.Page page = BinlogEvent.page(connection, name, 4, EVENTS_PER_QUERY);
+    Head head = head(page.events(), domain, name);
     while (true) {
       Optional<Long> first =
-          events.stream().flatMap(event -> event.sequenceIn(domain).stream()).findFirst();
-      if (first.isPresent() || events.size() < EVENTS_PER_QUERY) {
+          page.events().stream().flatMap(event -> event.sequenceIn(domain).stream()).findFirst();
+      if (first.isPresent() || page.next().isEmpty()) {
         return new BinlogFile(name, first.orElse(NONE), limit, head);
       }
-      long offset = events.stream().mapToLong(BinlogEvent::end).max().orElseThrow();
-      events = BinlogEvent.list(connection, name, offset, EVENTS_PER_QUERY);
+      page = BinlogEvent.page(connection, name, page.next().getAsLong(), EVENTS_PER_QUERY);
     }
   }
 

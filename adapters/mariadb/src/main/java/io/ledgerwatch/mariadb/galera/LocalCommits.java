@@ -100,11 +100,12 @@ final class LocalCommits {
   }
 
   /**
-   * Returns where the last commit among the events begins, or their end if it began before them.
+   * Returns where the last commit among the events begins, or where the last event begins if that
+   * commit was already under way at the first.
    */
   Landmarks.Place scan(List<BinlogEvent> events, long domain, long after, Landmarks.Place from) {
     long position = from.position() == BinlogFile.NONE ? after : from.position();
-    long resume = events.isEmpty() ? from.offset() : events.get(events.size() - 1).end();
+    long resume = events.isEmpty() ? from.offset() : events.get(events.size() - 1).start();
     List<BinlogEvent> commit = new ArrayList<>();
     for (BinlogEvent event : events) {
       if (event.gtid().isPresent()) {

@@ -43,6 +43,17 @@ class LocalCommitsTest {
     assertThat(found(7)).isEqualTo(new Mishaps.LocalCommit("103-1-1", 7));
   }
 
+  @Test
+  void aSearchGoesOnInsideACommitThatIsLongerThanItsPage() {
+    add("Gtid", "BEGIN GTID 1-1-8");
+    add("Table_map", "table_id: 29 (shop.orders)");
+    add("Write_rows_v1", "table_id: 29");
+    LocalCommits search = new LocalCommits(new Database(Product.MARIADB, "bank"), new Landmarks());
+
+    assertThat(search.scan(events, 1, 7, new Landmarks.Place("binlog.000001", 0, 7)))
+        .isEqualTo(new Landmarks.Place("binlog.000001", 2, 8));
+  }
+
   private Mishaps.LocalCommit found(long after) {
     LocalCommits search = new LocalCommits(new Database(Product.MARIADB, "bank"), new Landmarks());
     search.scan(events, 1, after, new Landmarks.Place("binlog.000001", 0, 7));
@@ -59,6 +70,6 @@ class LocalCommitsTest {
   }
 
   private void add(String type, String info) {
-    events.add(new BinlogEvent(type, events.size(), events.size() + 1, info));
+    events.add(new BinlogEvent(type, events.size(), info));
   }
 }
