@@ -8,9 +8,7 @@ import io.ledgerwatch.sql.SqlChecks;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -19,8 +17,6 @@ public record Database(Product product, String name, LedgerNames columns) implem
   private static final int NO_DATABASE = 1049;
   private static final int NO_TABLE = 1146;
   private static final int SNAPSHOT_TRIES = 3;
-  private static final Duration LONGEST_SWAP = Duration.ofSeconds(1);
-  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
   private static final String SNAPSHOT_NOW =
       "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY";
 
@@ -120,21 +116,12 @@ public record Database(Product product, String name, LedgerNames columns) implem
   }
 
   /**
-   * A swap by two renames leaves one table missing for a moment, which is an outage and no loss. So
-   * a single table counts as gone only if it stays away.
+   * A swap by two renames leaves a table missing for any length of time, which is an outage and no
+   * loss. So rows count as gone only if all of the run's tables are missing.
    */
   @Override
   public boolean lacksTable(Connection connection, SQLException failure) throws SQLException {
-    if (!namesNoTable(failure)) {
-      return false;
-    }
-    long start = System.nanoTime();
-    int missing = missingTables(connection);
-    while (missing == 1 && System.nanoTime() - start < LONGEST_SWAP.toNanos()) {
-      LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
-      missing = missingTables(connection);
-    }
-    return missing > 0;
+    return namesNoTable(failure) && missingTables(connection) == SqlTable.values().length;
   }
 
   /** Whether a statement failed for a table that was not there at that moment. */

@@ -3,7 +3,6 @@ package io.ledgerwatch.mariadb.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ledgerwatch.testing.KnownIssue;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
@@ -51,18 +50,14 @@ class DatabaseTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"account, 1, false", "account, 1000000, true", "receipt, 1, false", "bank, 3, true"})
-  void oneTableIsGoneOnlyIfItStaysAway(String table, int looksAway, boolean gone)
+  @CsvSource({"account, 1, false", "account, 1000000, false", "receipt, 1, false", "bank, 3, true"})
+  void rowsAreGoneOnlyIfAllTablesAreMissing(String table, int looksAway, boolean gone)
       throws SQLException {
     assertThat(countsAsGone(table, looksAway)).isEqualTo(gone);
   }
 
-  /** These looks take three seconds or more. */
   @Test
-  @KnownIssue(
-      value = "a table that is away for over a second is taken for an empty one",
-      failsWith = "gone, though it comes back.*to be false but was true")
-  void norIsOneWhoseSecondRenameComesLate() throws SQLException {
+  void aTableWhoseSecondRenameComesLateIsNotGone() throws SQLException {
     assertThat(countsAsGone("account", 150)).as("gone, though it comes back").isFalse();
   }
 
