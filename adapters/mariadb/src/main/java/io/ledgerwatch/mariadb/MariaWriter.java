@@ -169,7 +169,7 @@ final class MariaWriter implements AutoCloseable {
                       answers.showsEarly(transaction);
                       attempt = marker ? inTurn(attempt) : attempt;
                     }
-                    return node.call(attempt) ? 1 : 0;
+                    return node.call(marker ? nodes.inCommonOrder(attempt) : attempt) ? 1 : 0;
                   });
     }
     return CompletableFuture.allOf(tries).handle((done, failure) -> answers);

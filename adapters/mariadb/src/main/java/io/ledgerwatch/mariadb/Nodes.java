@@ -63,6 +63,14 @@ final class Nodes implements AutoCloseable {
     return targets.isMultiPrimary();
   }
 
+  /** The same write, which is made only while the members log commits in one order. */
+  Connections.Work<Boolean> inCommonOrder(Connections.Work<Boolean> write) {
+    return on -> {
+      targets.requireCommonOrder(on);
+      return write.on(on);
+    };
+  }
+
   int takeovers() {
     return targets.takeovers();
   }

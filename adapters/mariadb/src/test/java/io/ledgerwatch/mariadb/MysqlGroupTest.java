@@ -3,6 +3,7 @@ package io.ledgerwatch.mariadb;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Keys;
@@ -71,6 +72,41 @@ class MysqlGroupTest {
 
       assertThat(write(store, Keys.of(Keys.MARKERS, 1)).status(0))
           .isEqualTo(Commits.Status.COMMITTED);
+    }
+  }
+
+  @Test
+  void aGroupWithGtidBlocksGetsNoHeartbeatWhileAllWrite(@TempDir Path dir)
+      throws IOException, SQLException {
+    StoreAdapter adapter = new MysqlAdapter();
+    try (TendedCluster cluster =
+            new TendedCluster(
+                dir,
+                Product.MYSQL,
+                Map.of("replication", "group"),
+                Map.of("group_replication_gtid_assignment_block_size", "1000000"));
+        Store store = adapter.open(cluster.settings);
+        Connection first = cluster.admin(0).connections(LIMIT).take()) {
+      adapter.claim(cluster.settings, ReplicatedServers.NEEDS);
+      long marker = Keys.of(Keys.MARKERS, 1);
+      Transactions heartbeat = new Transactions(1);
+      heartbeat.write(
+          marker, store.readLatest(new long[] {marker}).join(), 0, "7".getBytes(UTF_8), 1);
+      heartbeat.end();
+      Sql.execute(first, "SELECT group_replication_switch_to_multi_primary_mode()");
+
+      assertThat(store.commit(heartbeat).join().status(0)).isEqualTo(Commits.Status.REFUSED);
+      await()
+          .atMost(LIMIT)
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(store.readLatest(new long[] {marker})::join)
+                      .hasMessageContaining("group_replication_gtid_assignment_block_size = 1"));
+
+      Sql.execute(first, "SELECT group_replication_switch_to_single_primary_mode()");
+      TendedCluster.await(
+          "a heartbeat",
+          () -> store.commit(heartbeat).join().status(0) == Commits.Status.COMMITTED);
     }
   }
 

@@ -8,6 +8,7 @@ import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ record Beginning(
       Product product,
       GroupNumbers group,
       StartingCommits start,
+      Supplier<GtidSet> loggedElsewhere,
       @Nullable Beginning last)
       throws SQLException {
     String sign = sign(connection, product);
@@ -42,7 +44,8 @@ record Beginning(
                     GtidSet.parse(sign).without(listed),
                     GtidSet.executed(connection, product),
                     start,
-                    Unlogged.cloned(connection));
+                    Unlogged.cloned(connection),
+                    loggedElsewhere);
     Reset known = last == null ? Reset.NONE : last.reset;
     Reset reset =
         product == Product.MARIADB && BinlogEvent.fileNumber(files.get(0)) == 1
@@ -93,7 +96,7 @@ record Beginning(
   /** MySQL's {@code gtid_purged}, or the first events of MariaDB's oldest file. */
   private static String sign(Connection connection, Product product) throws SQLException {
     return product == Product.MYSQL
-        ? Sql.text(connection, "SELECT @@global.gtid_purged").orElse("")
+        ? Unlogged.purgedText(connection)
         : Sql.list(connection, row -> row.getString("Info"), "SHOW BINLOG EVENTS LIMIT 5")
             .toString();
   }

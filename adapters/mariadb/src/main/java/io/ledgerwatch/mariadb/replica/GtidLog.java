@@ -212,13 +212,21 @@ public final class GtidLog implements Binlog {
         .map(StartingCommits::parse)
         .ifPresent(noted -> runStart = noted);
     Beginning found =
-        Beginning.read(connection, server.product(), group(connection), runStart, last);
+        Beginning.read(
+            connection, server.product(), group(connection), runStart, this::loggedElsewhere, last);
     if (last != null && !last.identity().equals(found.identity())) {
       history.close();
     }
     beginning = found;
 
     return found;
+  }
+
+  private GtidSet loggedElsewhere() {
+    return Pool.askEach(others, other -> other.once(ASK_LIMIT, Unlogged::everLogged))
+        .values()
+        .stream()
+        .reduce(new GtidSet(), GtidSet::with);
   }
 
   private void requireRows(long after, long through) {

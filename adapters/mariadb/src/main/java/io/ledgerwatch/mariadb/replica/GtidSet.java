@@ -72,6 +72,18 @@ public final class GtidSet {
     return rest;
   }
 
+  /** Those whose origin has no commit in another set. */
+  GtidSet withoutOriginsOf(GtidSet other) {
+    GtidSet rest = new GtidSet();
+    origins.forEach(
+        (origin, intervals) -> {
+          if (other.intervals(origin).isEmpty()) {
+            intervals.forEach((first, last) -> rest.add(origin, first, last));
+          }
+        });
+    return rest;
+  }
+
   /** Once they are added, the numbers lie within one interval, of which the ends stay. */
   private void remove(String origin, long first, long last) {
     add(origin, first, last);

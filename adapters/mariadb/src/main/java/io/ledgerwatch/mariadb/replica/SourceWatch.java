@@ -2,11 +2,14 @@ package io.ledgerwatch.mariadb.replica;
 
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.mariadb.binlog.Doubt;
 import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.mariadb.server.ReplicationMode;
 import io.ledgerwatch.mariadb.server.WriteTargets;
 import io.ledgerwatch.sql.Connections;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -52,6 +55,9 @@ public final class SourceWatch implements WriteTargets {
       Thread.currentThread().interrupt();
       throw StoreException.of(e);
     }
+    if (unordered) {
+      throw noCommonOrder();
+    }
     List<Integer> known = writers;
     return known.isEmpty() ? chosen() : known;
   }
@@ -59,6 +65,19 @@ public final class SourceWatch implements WriteTargets {
   @Override
   public boolean isMultiPrimary() {
     return multiPrimary || now().size() > 1;
+  }
+
+  /**
+   * A binlog does not show the group's mode, so a later reader could not tell that its commits have
+   * no common order. The run therefore writes nothing in that mode. Polls come too late to be sure
+   * of that, so each heartbeat asks for itself.
+   */
+  @Override
+  public void requireCommonOrder(Connection connection) throws SQLException {
+    if (servers.get(0).options().replication() == ReplicationMode.GROUP
+        && GroupNumbers.areUnordered(connection)) {
+      throw noCommonOrder();
+    }
   }
 
   @Override
@@ -72,15 +91,12 @@ public final class SourceWatch implements WriteTargets {
     connections.forEach(Connections::close);
   }
 
-  /** Where two members' commits would have no common order, it keeps to one. */
+  private static StoreException noCommonOrder() {
+    return new StoreException(StoreException.Kind.UNAVAILABLE, Doubt.UNORDERED.reason());
+  }
+
   private synchronized List<Integer> chosen() {
-    List<Integer> able = choice.writers();
-    return unordered
-        ? able.stream()
-            .sorted(Comparator.comparing(member -> !lastWriters.contains(member)))
-            .limit(1)
-            .toList()
-        : able;
+    return choice.writers();
   }
 
   private void start(int member) {

@@ -1,5 +1,7 @@
 package io.ledgerwatch.mariadb.server;
 
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 
 /** Knows which of a cluster's members take writes. */
@@ -11,6 +13,11 @@ public interface WriteTargets extends AutoCloseable {
   default boolean isMultiPrimary() {
     return false;
   }
+
+  /**
+   * Fails if the members may log a commit made now in different orders. Asks on that connection.
+   */
+  default void requireCommonOrder(Connection connection) throws SQLException {}
 
   /** How often others have gone on taking writes without a member that did before. Never blocks. */
   default int takeovers() {

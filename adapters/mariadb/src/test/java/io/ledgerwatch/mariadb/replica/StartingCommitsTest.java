@@ -1,10 +1,10 @@
 package io.ledgerwatch.mariadb.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ledgerwatch.mariadb.binlog.Gtid;
 import io.ledgerwatch.mariadb.server.StartNote;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,10 +15,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StartingCommitsTest {
   private static final String AT_START = "a:1-10,b:1-5";
   private static final String CLONE = "a:1-90,b:1-5";
+  private static final String LOGGED_ELSEWHERE = "c:1-40";
 
   @ParameterizedTest
   @CsvSource(
@@ -40,22 +42,25 @@ class StartingCommitsTest {
         .isEqualTo(7);
   }
 
-  @Test
-  void withNoRecordOfTheCloneAnEarlierLookTells() {
+  @ParameterizedTest
+  @ValueSource(strings = {"x:1-3", "b:6-8"})
+  void gtidsThatAppearBeforeTheSameBinlogAfterADumpLeaveItInDoubt(String declared) {
     Unlogged earlier = look(Unlogged.NONE, CLONE, "a:91", "");
 
-    assertThat(look(earlier, CLONE + ",x:1-3", "a:91-99", "").declared().size()).isEqualTo(3);
+    assertThatThrownBy(() -> look(earlier, CLONE + "," + declared, "a:91-99", ""))
+        .hasMessageContaining("3 of the GTIDs in its gtid_purged");
   }
 
   @Test
-  @KnownIssue(
-      value =
-          "only a process that saw a member before can tell what its dump brought from what was declared",
-      failsWith = "declared after a dump.*but was: 0L")
-  void soDoesANewProcess() {
-    assertThat(look(Unlogged.NONE, CLONE + ",x:1-3", "a:91-99", "").declared().size())
-        .as("declared after a dump")
-        .isEqualTo(3);
+  void aNewProcessDoesNotCountGtidsOfAnOriginThatNoMemberHasLogged() {
+    assertThatThrownBy(() -> look(Unlogged.NONE, CLONE + ",x:1-3", "a:91-99", ""))
+        .hasMessageContaining("3 of the GTIDs in its gtid_purged");
+  }
+
+  @Test
+  void aDumpMayBringTheCommitsOfALaterSourceThatAnotherMemberHasLogged() {
+    assertThat(look(Unlogged.NONE, CLONE + "," + LOGGED_ELSEWHERE, "a:91-99", "").copied().size())
+        .isEqualTo(135);
   }
 
   @Test
@@ -79,7 +84,8 @@ class StartingCommitsTest {
                     GtidSet.parse(unlogged),
                     GtidSet.parse(unlogged + ",a:1-50"),
                     StartingCommits.parse(note),
-                    Optional.empty())
+                    Optional.empty(),
+                    GtidSet::new)
                 .copied()
                 .size();
 
@@ -107,6 +113,7 @@ class StartingCommitsTest {
         GtidSet.parse(unlogged),
         GtidSet.parse(unlogged + "," + logged),
         StartingCommits.parse(AT_START),
-        Optional.of(cloned).filter(text -> !text.isEmpty()).map(GtidSet::parse));
+        Optional.of(cloned).filter(text -> !text.isEmpty()).map(GtidSet::parse),
+        () -> GtidSet.parse(LOGGED_ELSEWHERE));
   }
 }
