@@ -15,7 +15,28 @@ final class Caveats {
   /** Sentences, of which those that do not apply are empty. */
   static Stream<String> of(Group entry) {
     return Stream.of(
-        wentBackUnread(entry), readOrStored(entry), furtherRows(entry), presumed(entry));
+        wentBackUnread(entry),
+        uncomparedOrder(entry.cause()),
+        readOrStored(entry),
+        furtherRows(entry),
+        presumed(entry));
+  }
+
+  /**
+   * A copy with version numbers of its own is held only to the side of each heartbeat on which a
+   * commit lies. Once it has moved one commit, it may have moved earlier ones unseen.
+   */
+  static boolean mayFollowUnseenSwaps(Event cause) {
+    return cause.is(Kind.MISPLACED_COMMIT)
+        && cause.exhibit() instanceof Exhibit.Placement placement
+        && placement.copies().stream()
+            .anyMatch(shown -> !shown.numbered() && cause.copies().contains(shown.copy()));
+  }
+
+  private static String uncomparedOrder(Event cause) {
+    return mayFollowUnseenSwaps(cause)
+        ? "The order of commits between two heartbeats is not compared there, so earlier commits may be out of order too."
+        : "";
   }
 
   /** A restore takes a member's history back with its rows, so only an earlier read can show it. */

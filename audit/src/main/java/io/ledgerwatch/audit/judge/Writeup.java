@@ -58,6 +58,7 @@ final class Writeup {
     long reach = coverage.reach(setting.copies());
     // Slots show only that commits are there, and not that they are right, or have kept their legs.
     boolean mayBeTorn = mayBeTorn(entry, cause);
+    boolean mayBeLate = mayBeTorn || Caveats.mayFollowUnseenSwaps(cause);
     long knownRight =
         !named
             ? LongStream.concat(
@@ -66,7 +67,7 @@ final class Writeup {
                     damagedAfter.stream())
                 .min()
                 .orElse(0)
-            : mayBeTorn ? 0 : bySlots ? coverage.reach(copies) : checkedBeforeARead(entry, copies);
+            : mayBeLate ? 0 : bySlots ? coverage.reach(copies) : checkedBeforeARead(entry, copies);
     String remark =
         named
             ? (anomaly.remark() + " " + ReadRule.longest(group)).strip()
@@ -101,7 +102,7 @@ final class Writeup {
         commit,
         commit != null
             && anomaly.blame() == Anomaly.Blame.OWN
-            && !mayBeTorn
+            && !mayBeLate
             && beforeASwap == anomaly.goodThrough()
             // A borrowed history can hide an earlier fault that has healed.
             && (copies.isEmpty() || !setting.borrowers().containsAll(copies))

@@ -12,6 +12,7 @@ import static io.ledgerwatch.audit.judge.Court.ruling;
 import static io.ledgerwatch.audit.judge.Court.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.judge.Exhibit.Change;
@@ -167,6 +168,33 @@ class ReceiptPlacementTest {
   }
 
   @Test
+  void aCommitThatSuchACopyMovedIsNamedButNotProvenFirst() {
+    Shown after = shown("b", false, 900, new Write(55, 55, slot(950)));
+    Finding entry = finding(placed(TOLD, at("a", 50), after));
+
+    assertThat(entry.firstBadCommit()).isEqualTo(50);
+    assertThat(entry.firstProven()).isFalse();
+    assertThat(entry.goodThrough()).isZero();
+    assertThat(entry.summary()).contains("earlier commits may be out of order too");
+  }
+
+  @Test
+  void aSkipOnSuchACopyIsProvenFirstAndSoIsAMoveOnACopyWithTheMembersNumbers() {
+    Shown inPlace = shown("c", false, 900, new Write(50, 50, slot(800)));
+
+    assertThat(
+            List.of(
+                finding(placed(TOLD, at("a", 50), shown("b", false, 900))),
+                finding(placed(TOLD, at("a", 50), at("b", 52), inPlace))))
+        .allSatisfy(
+            entry -> {
+              assertThat(entry.firstProven()).isTrue();
+              assertThat(entry.goodThrough()).isEqualTo(49);
+              assertThat(entry.summary()).doesNotContain("out of order");
+            });
+  }
+
+  @Test
   void suchACopyThatIsEarlyIsWrongFromWhereTheMembersPlaceIt() {
     Transfer late = transfer(COMMITTED, 65);
 
@@ -264,6 +292,13 @@ class ReceiptPlacementTest {
         .startsWith("1=95");
     assertThat(accounts(only(placed(transfer(ABORTED, 0), with(at("a", 50), 1, "x", "95")))))
         .startsWith("1=null");
+  }
+
+  private static Finding finding(Exhibit exhibit) {
+    List<Filing> filings = List.of(Court.entry(exhibit).getValue());
+    return Grouping.entries(new Judge(Court.PLAIN), filings, SearchExtent.through(COPIES, 60))
+        .get(0)
+        .finding();
   }
 
   private static Exhibit placed(Transfer logged, Shown... copies) {
