@@ -39,7 +39,7 @@ record UnlistedCommits(CopySource source) {
         .thenApply(told -> told.orElse(Mishaps.NONE))
         .thenCompose(
             told ->
-                (!told.unfit().isEmpty()
+                (!told.unfit().isEmpty() && (transfer != null || hasLostBookkeeping())
                         ? completedFuture(true)
                         : transfer == null
                             ? leftOutAHeartbeat(copy, tail)
@@ -52,6 +52,14 @@ record UnlistedCommits(CopySource source) {
     Facts facts = source.keeper().facts();
     return Optional.ofNullable(facts.fork())
         .flatMap(fork -> facts.part(Chain.NONE).holderOf(fork.acknowledged()));
+  }
+
+  /**
+   * Whether an acknowledged heartbeat, marker or fence is gone. If none is, and a member has no
+   * transfer of its own, it may only be behind the others, whatever its settings are.
+   */
+  private boolean hasLostBookkeeping() {
+    return source.keeper().facts().fork() != null || source.unkept().isPresent();
   }
 
   /** In another life it may have been restored, later than the others, and its history with it. */
