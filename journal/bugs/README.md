@@ -218,6 +218,7 @@ Since 0.4.0, by harm alone:
 - [Saved logs named a wrong commit, or none](old-logs-of-another-cluster.md)
 - [Under Patroni, the manual did not lead to a lost commit](patroni-lost-commit-not-in-the-wal.md)
 - [A restored borrower's bounds miss its first lost commit](restored-borrower-bounded-late.md)
+- [A replica that reordered commits got a late "proven first" commit](mysql-replica-reorders.md)
 - [A restored shard got no commit](restored-shard-got-no-commit.md)
 - [A search gave up on a window that did not fit](search-gave-up-on-a-large-window.md)
 - [A second copy that misnumbered was not blamed](second-slip-unblamed.md)
@@ -498,6 +499,7 @@ Since 0.4.0, by harm alone:
 - [A connector without the receipts was not refused](kafka-without-receipts.md)
 - [An audit that was 40 s late fell far behind](late-audit-fell-behind.md)
 - [A large bank's follower could not repeat a balance](latest-balances-not-handed-on.md)
+- [On MariaDB 11.4, a binlog was paged for ever](mariadb-11-binlog-paged-for-ever.md)
 - [Two large oplog entries stopped the audit of a shard](mongodb-large-entries-stopped-a-shard.md)
 - [A MySQL follower that had stopped at a missing row was never judged](mysql-halted-follower.md)
 - [A new leader read everything again since a copy left](new-leader-reread-since-a-copy-left.md)

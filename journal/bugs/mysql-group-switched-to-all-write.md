@@ -5,5 +5,5 @@
 - **Cause.** Only the start of a run refused blocks where all write. After the switch the workers wrote to every member, and `GtidOrder` took each change of maker for a new primary, who comes after all commits of the old one. Members log such commits in different orders.
 - **Fix.** While the group has blocks and several primaries, `SourceWatch` keeps to the member that it had. If the maker changes all the same, the reader asks the member for its mode, and doubts every commit from there on.
 - **Test.** `GtidOrderTest.blocksAreReadOnlyUpToWhereASecondMemberWritesBesideTheFirst`. Keeping to one member has only real runs: the switch failed before and passes now, also with a switch back, and with blocks of 1. With another client on a second member it is inconclusive, and says why.
-- **Still open.** A binlog does not show the mode. An auditor that first reads such commits after the group is switched back takes them for primaries in turn. This is known from the code alone.
-- **Cost.** One more query of a group's writable members with each poll, five times a second.
+- **A second fix.** A binlog does not show the mode, so an auditor that first read such commits after a switch back took them for primaries in turn. The run now writes nothing in that mode, in place of keeping to one member. Polls come up to 200 ms late, so each heartbeat also asks for the mode just before it is sent. `MysqlGroupTest.aGroupWithGtidBlocksGetsNoHeartbeatWhileAllWrite` shows both. Ending the run at once was considered, but an adapter has no way to do that, and a switch back lets the run go on soundly.
+- **Cost.** One more query of a group's writable members with each poll, five times a second, and one with each heartbeat.

@@ -9,17 +9,19 @@
 
 ## After a copy, and with many sources
 
-The start cannot tell what a clone in mid-run brought from what was declared after it. `Unlogged` takes that from the member's `clone_status`, unless the binlog begins further on, as after a later dump. With no such record it goes by this process's earlier look at the same binlog.
+The start cannot tell what a clone in mid-run brought from what was declared after it. `Unlogged` takes that from the member's `clone_status`, unless the binlog begins further on, as after a later dump.
 With some 20 origins the note did not fit, and was left out. It now keeps the source's own and as many others as fit.
 
-**Still open.** A dump leaves no record, so a process that starts after both the dump and the declaration counts the declared GTIDs. `StartingCommitsTest.soDoesANewProcess` shows it.
+## After a dump
 
-In six real runs with a killed auditor, five passed, as the audit finds its heartbeats again under a new history token. One, in which a restarted auditor read beside two that had seen the member before, was `unexplained`. None was accused.
+A dump leaves no record. At first each process went by its own earlier look at the binlog, so one that started after both the dump and the declaration counted the declared GTIDs, and the others did not. Of six real runs with a killed auditor, five passed, as the audit finds its heartbeats again under a new history token. The one in which two numberings were in use at once was `unexplained`.
+
+Now there is one numbering, in which all such GTIDs count, and a process may only refuse it. It refuses if it has seen the set grow before the same binlog, or if an origin is unknown to the run's start and to every binlog that answers. The test is by origin and not by number: after a whole cluster is restored from a dump, no binlog lists the restored commits, and that loss must still be reported. So a new process counts declared numbers of a known origin, under a new history token. `StartingCommitsTest` has the refusals. The cost is that such a declaration makes the run inconclusive even if no auditor restarts.
 
 | considered for that | why not |
 |---|---|
 | count only the members' origins | a wiped member gets a new one, and an errant GTID has a member's |
-| ask the other members what they logged | the positions would depend on who answers |
+| count just those that other members logged | the positions would depend on who answers |
 | forget the earlier look, so that all processes agree | every declaration would then renumber commits under reads that are in flight, with no restart |
 | count each such GTID so heavily that the two numberings cannot meet | positions would overflow, or fall by as much at the next clone |
 | let an auditor write what it saw into the store | not built; it would also mend [a reset whose first file is purged](mariadb-reset-was-a-loss.md) |
