@@ -170,6 +170,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 
 ## Since 0.4.0
 
+- [A borrower beside a faulty lender](borrower-beside-a-faulty-lender.md)
 - [A stricter oracle, and what it did not delete](a-stricter-oracle.md)
 - [Four harms that stay open](harms-that-stay.md)
 - [Notes of a run's start on MySQL and MariaDB](notes-of-the-start.md)

@@ -15,7 +15,8 @@ A sweep with shared positions showed [a false proof](proven-first-after-an-unsea
 **Still open.**
 
 - A history that is worked out from reads has all sound commits at one position, which cannot be cut. Nor is a reading with a gap cut, or a single slice cut again.
-- Wrong slices that do not fit are left out. A transfer that a copy moved across a heartbeat may then be seen on one side only, and the sound copies are blamed for lacking it. It took 50 such strikes.
-  Asking later windows for every transfer of an earlier exhibit was tried. Their slices did not fit either, so it was taken out.
+- What a search leaves unread can still be found in the rows that remain. Such an entry says that its kind is uncertain.
+
+**Sound copies were blamed.** Wrong slices that do not fit are left out. A transfer that a copy had moved across a heartbeat was then seen on one side only, and the sound copies seemed to lack it, in 2 of 2 seeds with room for three transfers. Fetching the slices of every such transfer was tried, and they did not fit either. Once a search has left anything out, `UnsearchedReceipts` now fetches only the changes of that transfer's slot, which are few.
 
 **Tests.** `AlignedCutsTest` and `SearchCapSimulationTest`, whose case with no history is expected to fail.

@@ -9,6 +9,6 @@
 **The first fix went too far.** In 1 of 90 fresh pairs of bugs a borrower dropped a leg and skipped the next commit, and the leg was put down to the skip. A borrower's own skips now explain such a row only if there are four or more, so that the search may have left some out.
 In another, a late window found the skip that the [look at its slots](restored-borrower-bounded-late.md) had taken for a restore. That look now yields to the window.
 
-**Open.** In both, the entry now begins at the first fault, and the skip is in it and gets none of its own. All that is wrong on one borrower is one entry, as its rows are read through its slots. No fix was tried; one test in `BlameSimulationTest` is expected to fail.
+**Left at first.** In both, the entry now begins at the first fault, and the skip is in it and gets none of its own. All that is wrong on one borrower is one entry, as its rows are read through its slots. The skip [has since got its own entry](../borrower-beside-a-faulty-lender.md).
 
 **Tests.** `LeftOutWriteTest`, `BlameSimulationTest`.

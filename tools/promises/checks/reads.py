@@ -26,7 +26,7 @@ def one_version(run: Run) -> Iterator[str]:
     scans = [read for read in run.audit_reads if read.call == "scan" and read.result == "OK"]
     verified = run.observed.verified
     claims = {(copy, at) for copy in run.scenario.copies for at in verified.get(copy, [])}
-    for copy, version in sorted(claims - _lowered(run)):
+    for copy, version in sorted(claims):
         whole = {
             other
             for other in run.scenario.copies
@@ -40,17 +40,6 @@ def one_version(run: Run) -> Iterator[str]:
             yield f"{copy} was called verified through {version}, but not read whole at it"
         elif len(whole) < 2:
             yield f"{copy} was called verified through {version}, where no other copy was read"
-
-
-def _lowered(run: Run) -> set[tuple[str, int]]:
-    """A finding with bounds takes a claim back to its lower one, where no snapshot need be."""
-    return {
-        (copy, good)
-        for violation in run.report["violations"]
-        if not violation["first_bad_commit"] and (good := int(violation["good_through"] or 0))
-        for copy in violation["copies"]
-        if good < max(run.observed.verified.get(copy, [0]))
-    }
 
 
 def _last_snapshots_whole(run: Run) -> Iterator[str]:

@@ -45,8 +45,8 @@ public record RunState(
 
   /**
    * A store can lose commits that every check had passed, and a worker that wakes can convict one.
-   * Earlier progress is not kept, so such a claim is withdrawn whole. Not every snapshot reads the
-   * slots, so after a wrong row a claim goes back only to where that was last known to be right.
+   * Earlier progress is not kept, so a claim that reaches beyond a finding is withdrawn whole. The
+   * finding's lower bound cannot take its place, because no snapshot need have been read there.
    */
   public RunState {
     counts = counts.withAtLeast(verifiedTransfers);
@@ -61,10 +61,9 @@ public record RunState(
       if (!ofARow && verified > finding.goodThrough()) {
         verifiedTransfers = 0;
       }
-      long stands = ofARow ? finding.goodThrough() : 0;
       verifiedThrough.replaceAll(
           (copy, version) ->
-              version > finding.goodThrough() && finding.mayBeOn(copy) ? stands : version);
+              version > finding.goodThrough() && finding.mayBeOn(copy) ? 0L : version);
     }
   }
 

@@ -16,11 +16,11 @@ class RunStateTest {
     "MISSING_COMMIT, , 50, 50, 9",
     "MISSING_LEG, 41, 40, 0, 0",
     "WRONG_READ, 41, 40, 0, 0",
-    "WRONG_READ, , 40, 40, 9",
-    "DAMAGED_ROW, , 40, 40, 9",
+    "WRONG_READ, , 40, 0, 9",
+    "DAMAGED_ROW, , 40, 0, 9",
     "DAMAGED_ROW, , 55, 50, 9"
   })
-  void onlyAWrongRowLeavesAPartOfAClaimThatItReachesInto(
+  void aClaimThatReachesBeyondAFindingIsWithdrawnWhole(
       Kind kind, Long commit, long goodThrough, long claim, long transfers) {
     Finding finding =
         new Finding(

@@ -28,16 +28,12 @@ import org.jspecify.annotations.Nullable;
 final class BorrowedHistory implements Copy {
   private static final int MAX_BEATS_IN_A_LOOK = 40;
 
-  /** A history that is worked out from reads takes two of every slot for each window. */
-  private static final int MAX_DERIVED_IN_A_LOOK = 8;
-
   private final Copy lender;
   private final Copy rows;
   private final CurrentSnapshots present;
   private final Waits waits;
   private final HeartbeatIndex beats;
   private final CopyKind kind;
-  private final boolean exact;
 
   /** One look at a time, which alone uses the two fields below. */
   private final ConcurrencyLimit gate = new ConcurrencyLimit(1);
@@ -58,7 +54,6 @@ final class BorrowedHistory implements Copy {
    * Puts a lender's history and a copy's rows together.
    *
    * @param rows reads the copy at the lender's positions
-   * @param exact whether the lender gives each commit at its own position
    * @param inventions present if the copy is not atomic; it tells {@code departures} what it finds
    */
   BorrowedHistory(
@@ -66,20 +61,18 @@ final class BorrowedHistory implements Copy {
       Copy rows,
       CurrentSnapshots present,
       Waits waits,
-      boolean exact,
       Departures departures,
       Optional<Inventions> inventions) {
     this.lender = lender;
     this.rows = rows;
     this.present = present;
     this.waits = waits;
-    this.exact = exact;
     beats = new HeartbeatIndex(lender);
     kind = present.store().kind(present.name());
     patience = new LateRows(kind.ordered());
     this.departures = departures;
     this.inventions = inventions;
-    wrongSlots = new WrongSlots(lender, beats, present, waits, exact, departures);
+    wrongSlots = new WrongSlots(lender, beats, present, waits, departures);
   }
 
   /** Until it is known where the audit begins, this can only be the lender's position. */
@@ -167,10 +160,10 @@ final class BorrowedHistory implements Copy {
         ahead.stream()
             .mapToLong(SeenHeartbeat::position)
             .filter(at -> at <= shown.position())
-            .limit(exact ? MAX_BEATS_IN_A_LOOK : MAX_DERIVED_IN_A_LOOK)
+            .limit(MAX_BEATS_IN_A_LOOK)
             .toArray();
     long now = patience.look(shown.text());
-    return receipts(after, ends)
+    return TransferColumns.in(lender, after, LongStream.of(ends).max().orElse(after))
         .thenCompose(
             receipts -> {
               boolean[] held = new boolean[receipts.size()];
@@ -188,16 +181,6 @@ final class BorrowedHistory implements Copy {
                                   inventions.get().check(slots, ahead, after)));
             })
         .thenApply(awaited -> LongStream.of(ends).filter(at -> at < awaited).max().orElse(after));
-  }
-
-  /**
-   * A derived history puts transfers at the end of what is asked for. Asked for several windows at
-   * once, it would let the look pass the one in which a receipt is lacking.
-   */
-  private CompletableFuture<TransferColumns> receipts(long after, long[] ends) {
-    return exact
-        ? TransferColumns.in(lender, after, LongStream.of(ends).max().orElse(after))
-        : TransferColumns.inWindows(lender, after, ends);
   }
 
   /** A row that may never come must not hide one that is wrong. */
@@ -235,9 +218,7 @@ final class BorrowedHistory implements Copy {
     IntStream.range(0, held.length)
         .filter(i -> held[i])
         .forEach(i -> lost.remove(receipts.position(i)));
-    if (exact) {
-      lost.forEachLong(departures::skipped);
-    }
+    lost.forEachLong(departures::skipped);
     return awaited;
   }
 }

@@ -119,27 +119,24 @@ public final class Copies {
     Waits waits = given.waits;
     CurrentSnapshots present = new CurrentSnapshots(store, name);
     CopyKind kind = store.kind(name);
-    boolean exact = exactPositions(store, name);
     Departures departures = new Departures();
     StorePast past =
-        new StorePast(
-            store, given.ledger, lender, exact, name, given.bank, given.slots, waits, notebook);
+        new StorePast(store, given.ledger, lender, name, given.bank, given.slots, waits, notebook);
     Copy rows =
-        kind.atomic() && exact
+        kind.atomic()
             ? new RolledBackReads(
                 lender, present, waits, new LateCommits(given.ledger, given.slots))
-            : new RowByRowReads(lender, present, waits, exact, past);
+            : new RowByRowReads(lender, present, waits, past);
     Copy.Plain own = new Copy.Plain(store, name);
     Optional<OrderedWrites> ordered =
-        Optional.of(new OrderedWrites(own, lender, past, departures))
-            .filter(any -> exact && kind.ordered());
+        Optional.of(new OrderedWrites(own, lender, past, departures)).filter(any -> kind.ordered());
     Optional<OwnWrites> writes =
         Optional.of(new OwnWrites(own, past, departures, notebook, ordered))
             .filter(any -> readsOwnWrites);
     Optional<Inventions> inventions =
         Optional.of(new Inventions(name, past, departures, notebook, writes))
             .filter(any -> !kind.atomic());
-    return new BorrowedHistory(lender, rows, present, waits, exact, departures, inventions);
+    return new BorrowedHistory(lender, rows, present, waits, departures, inventions);
   }
 
   private record Given(
@@ -182,6 +179,13 @@ public final class Copies {
       return Optional.of(
           "no member of the store gives row history or reads at an old position; the audit needs one of the two");
     }
+    for (String borrower : borrowers(store)) {
+      if (!exactPositions(store, borrower)) {
+        return Optional.of(
+            borrower
+                + " must borrow a member's row history, but no member gives one; turn store.history on, or leave that follower out");
+      }
+    }
     return names(store, kind -> !kind.oldReads() && store.snapshots().isEmpty()).stream()
         .findFirst()
         .map(copy -> copy + " can be read neither at an old position nor in a snapshot");
@@ -218,7 +222,8 @@ public final class Copies {
     return likeTheFirstMember(store).stream().skip(lenders(store).size()).toList();
   }
 
-  private static List<String> likeTheFirstMember(Store store) {
+  /** The first lender, and then every other member that gives what it gives. */
+  public static List<String> likeTheFirstMember(Store store) {
     CopyKind first = store.kind(lender(store).orElseThrow());
     return names(store, first::equals).stream()
         .filter(copy -> !(copy.equals("follower") && hasStreamFed(store)))

@@ -35,7 +35,6 @@ final class RowByRowReads implements Copy {
   private final CurrentSnapshots present;
   private final Waits waits;
   private final HeartbeatIndex beats;
-  private final boolean exact;
   private final StorePast past;
 
   /**
@@ -43,18 +42,11 @@ final class RowByRowReads implements Copy {
    */
   private final Recent<WantedRows, Read> open = new Recent<>(MAX_OPEN_READS);
 
-  /**
-   * Compares a copy with a lender.
-   *
-   * @param exact whether the lender's history has every value of a row. If not, a row that has
-   *     changed since the position cannot be judged
-   */
-  RowByRowReads(Copy lender, CurrentSnapshots present, Waits waits, boolean exact, StorePast past) {
+  RowByRowReads(Copy lender, CurrentSnapshots present, Waits waits, StorePast past) {
     this.past = past;
     this.lender = lender;
     this.present = present;
     this.waits = waits;
-    this.exact = exact;
     beats = new HeartbeatIndex(lender);
   }
 
@@ -215,9 +207,8 @@ final class RowByRowReads implements Copy {
     }
 
     private boolean isExplained(long key, Values values, LaterChanges tail) {
-      return (!exact && tail.touches(key))
-          || IntStream.range(1, values.size())
-              .anyMatch(i -> values.same(i, values, 0) || tail.had(key, values, i));
+      return IntStream.range(1, values.size())
+          .anyMatch(i -> values.same(i, values, 0) || tail.had(key, values, i));
     }
 
     Rows result() {

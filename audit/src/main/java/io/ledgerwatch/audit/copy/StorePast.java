@@ -47,7 +47,6 @@ final class StorePast {
   private final Copy lender;
   private final Waits waits;
   private final Bank bank;
-  private final boolean exact;
   private final boolean ordered;
   private final String follower;
   private final Notebook notebook;
@@ -80,12 +79,10 @@ final class StorePast {
   private long lastHeartbeat;
   private long heartbeatBefore;
 
-  /** {@code exact} says whether the lender lists every value. If not, any balance may have been. */
   StorePast(
       Store store,
       Ledger ledger,
       Copy lender,
-      boolean exact,
       String follower,
       Bank bank,
       int slots,
@@ -95,7 +92,6 @@ final class StorePast {
     this.ledger = ledger;
     this.slots = slots;
     this.lender = lender;
-    this.exact = exact;
     this.follower = follower;
     ordered = store.kind(follower).ordered();
     this.bank = bank;
@@ -117,8 +113,7 @@ final class StorePast {
     }
     return catchUp(after)
         .thenCompose(
-            read ->
-                exact && unsure.get().length > 0 ? catchUpWithNow(after) : completedFuture(null))
+            read -> unsure.get().length > 0 ? catchUpWithNow(after) : completedFuture(null))
         .thenCompose(read -> noteEarlier(keys, values))
         .thenCompose(noted -> searchFor(undecided(keys, values), after))
         .thenApply(searched -> unknown(keys, values));
@@ -144,7 +139,7 @@ final class StorePast {
   }
 
   private boolean isUndecided(long key, Values values, int i) {
-    long balance = exact && !hasBarredAPass && bank.has(key) ? Decimal.read(values, i) : -1;
+    long balance = !hasBarredAPass && bank.has(key) ? Decimal.read(values, i) : -1;
     return balance >= 0
         && !balances().surelyHad(key, balance)
         && !recent.surelyHad(key, balance)
@@ -188,8 +183,8 @@ final class StorePast {
    * A stream's commits may lie in history that this auditor has not read, so the slots are asked.
    */
   private CompletableFuture<Void> noteIfNoSlots(long stream) {
-    return (exact ? completedFuture(cursor()) : lender.newest())
-        .thenCompose(position -> lender.rows(position, WantedRows.all(Streams.slotKeys(stream))))
+    return lender
+        .rows(cursor(), WantedRows.all(Streams.slotKeys(stream)))
         .thenAccept(
             rows -> {
               if (rows.size() == 0) {
@@ -206,10 +201,6 @@ final class StorePast {
 
   /** Reads the lender's history as far as it goes. */
   CompletableFuture<Void> catchUp(long after) {
-    if (!exact) {
-      skipBlindlyTo(after);
-      return completedFuture(null);
-    }
     return gate.run(
         () ->
             lender
@@ -325,11 +316,6 @@ final class StorePast {
     if (!receipts.drawUnread(slots, balances()::widen)) {
       balances().unbound();
     }
-    skipTo(position);
-  }
-
-  private synchronized void skipBlindlyTo(long position) {
-    balances().unbound();
     skipTo(position);
   }
 

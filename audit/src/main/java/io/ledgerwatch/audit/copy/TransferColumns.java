@@ -64,17 +64,6 @@ record TransferColumns(Longs positions, Longs slots, Longs sequences, Longs text
     return of(new Changes(0)).read(history, after, through, false);
   }
 
-  /** The same, with history asked for one window at a time. */
-  static CompletableFuture<TransferColumns> inWindows(Copy history, long after, long[] ends) {
-    TransferColumns all = of(new Changes(0));
-    CompletableFuture<Long> reached = completedFuture(after);
-    for (long end : ends) {
-      reached =
-          reached.thenCompose(from -> all.read(history, from, end, false)).thenApply(done -> end);
-    }
-    return reached.thenApply(done -> all);
-  }
-
   /** The same, with each fence as a transfer of its sequence number. */
   static CompletableFuture<TransferColumns> withFences(Copy history, long after, long through) {
     return of(new Changes(0)).read(history, after, through, true);

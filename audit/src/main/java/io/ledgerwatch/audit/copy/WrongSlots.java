@@ -18,15 +18,12 @@ import org.jspecify.annotations.Nullable;
  * Holds the text of an atomic copy's slots against the history that it borrows. A snapshot of such
  * a copy ends before the next heartbeat, so each slot has a value that the lender wrote by then.
  * Any other value takes the place of the write that it stands for.
- *
- * @param exact whether the lender lists every fence
  */
 record WrongSlots(
     Copy lender,
     HeartbeatIndex beats,
     CurrentSnapshots present,
     Waits waits,
-    boolean exact,
     Departures departures) {
 
   /**
@@ -40,7 +37,6 @@ record WrongSlots(
     Map<Long, Doubt> doubts = new TreeMap<>();
     IntStream.of(transfers.unexplained(slots))
         .mapToObj(row -> new Doubt(slots, row, shown.position()))
-        .filter(doubt -> exact || doubt.held == null || !doubt.held.fences())
         .forEach(doubt -> doubts.put(doubt.key, doubt));
     if (doubts.isEmpty()) {
       return completedFuture(Set.of());

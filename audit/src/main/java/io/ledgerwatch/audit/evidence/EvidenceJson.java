@@ -34,6 +34,7 @@ public final class EvidenceJson {
           .add(Exhibit.Remains.class, "skipped", List.of())
           .add(Exhibit.Remains.class, "weighing", null)
           .add(Exhibit.Row.class, "readBy", null)
+          .add(Exhibit.Row.class, "lender", null)
           .add(Exhibit.Slot.class, "wentBack", false)
           .add(Exhibit.Step.class, "held", null)
           .add(Exhibit.Write.class, "after", null)
@@ -49,6 +50,7 @@ public final class EvidenceJson {
           .add(SearchExtent.class, "weighed", null)
           .add(Setting.class, "downstream", List.of())
           .add(Setting.class, "slots", 0)
+          .add(Setting.class, "standIns", List.of())
           .add(Transfer.class, "back", 0L)
           .add(Transfer.class, "fee", 0L)
           .add(Transfer.class, "feeAccount", 0L);

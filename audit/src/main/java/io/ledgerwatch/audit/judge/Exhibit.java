@@ -285,21 +285,37 @@ public sealed interface Exhibit {
    * @param readBy if its read has no place on the members, as on a copy with no old reads, a
    *     position that came after the row was first read wrong, or {@link Finding#UNBOUNDED}.
    *     Otherwise null, as when an older release stored it
+   * @param lender for a borrower, the member in whose history it was read, if one was chosen
    */
-  record Row(String copy, long key, List<Observation> observations, @Nullable Long readBy)
+  record Row(
+      String copy,
+      long key,
+      List<Observation> observations,
+      @Nullable Long readBy,
+      @Nullable String lender)
       implements Exhibit {
+    public Row(String copy, long key, List<Observation> observations, @Nullable Long readBy) {
+      this(copy, key, observations, readBy, null);
+    }
+
+    public Row lentBy(String member) {
+      return new Row(copy, key, observations, readBy, member);
+    }
+
     public Row(String copy, long key, List<Observation> observations) {
       this(copy, key, observations, null);
     }
 
     public Row with(List<Observation> later) {
       return new Row(
-          copy, key, Stream.concat(observations.stream(), later.stream()).toList(), readBy);
+          copy, key, Stream.concat(observations.stream(), later.stream()).toList(), readBy, lender);
     }
 
     @Override
     public Exhibit boundedBy(long position) {
-      return readBy == null ? this : new Row(copy, key, observations, bound(readBy, position));
+      return readBy == null
+          ? this
+          : new Row(copy, key, observations, bound(readBy, position), lender);
     }
 
     /** Whether it was still wrong when the copy's wrong reads had ended. */
@@ -309,7 +325,7 @@ public sealed interface Exhibit {
 
     @Override
     public String subject() {
-      return "row " + key + " of " + copy;
+      return "row " + key + " of " + copy + (lender == null ? "" : " through " + lender);
     }
 
     @Override

@@ -65,7 +65,12 @@ public final class Filings {
             entry -> {
               Anomaly first = entry.getKey();
               // What has no place on the members yet sorts early, and may belong anywhere later.
-              List<Object> kind = List.of(first.kind(), first.copies(), first.isPlaced());
+              List<Object> kind =
+                  List.of(
+                      first.kind(),
+                      first.copies(),
+                      first.isPlaced(),
+                      Lending.secondLender(entry.getValue().exhibit()));
               if (isExtended(entry.getValue().exhibit())
                   || outvotesTheReply(entry.getValue().exhibit(), first)
                   || entry.getValue().exhibit() instanceof Exhibit.Retraction

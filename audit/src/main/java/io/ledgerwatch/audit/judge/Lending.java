@@ -4,29 +4,34 @@ import io.ledgerwatch.audit.Kind;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
- * A copy with borrowed history is read through the first member. Where that member alone is wrong,
- * the borrower seems wrong whether it has the fault or not: it shows the member's commit, or rows
- * that do not follow from it. So it is not cleared, and is blamed only for what that fault cannot
- * explain.
+ * A copy with borrowed history is read through a lender: the first member, or another with the same
+ * positions while that one is away. Where a lender alone is wrong, the borrower seems wrong whether
+ * it has the fault or not: it shows the member's commit, or rows that do not follow from it. So it
+ * is not cleared, and is blamed only for what that fault cannot explain.
  */
-final class Lending {
+public final class Lending {
   private Lending() {}
 
-  /** Takes out what may only be the first member's fault. The order makes no difference. */
+  /** Takes out what may only be a lender's fault. The order makes no difference. */
   static void apply(Setting setting, List<Map.Entry<Anomaly, Filing>> all) {
+    setting.lenders().forEach(lender -> apply(setting, lender, all));
+  }
+
+  private static void apply(Setting setting, String lender, List<Map.Entry<Anomaly, Filing>> all) {
     DamageAtRest damage = DamageAtRest.in(setting, all.stream().map(Map.Entry::getKey));
     List<Anomaly> ofOthers =
         all.stream()
             .map(Map.Entry::getKey)
-            .filter(one -> hasAnotherMember(setting, one.copies()))
+            .filter(one -> hasAnotherMember(setting, lender, one.copies()))
             .toList();
     List<Anomaly> lent =
         all.stream()
             .filter(entry -> isLent(entry.getValue().exhibit()))
             .map(Map.Entry::getKey)
-            .filter(one -> blamesTheLenderAlone(setting, one.copies()))
+            .filter(one -> blamesAlone(setting, lender, one.copies()))
             .filter(
                 one ->
                     ofOthers.stream()
@@ -38,52 +43,64 @@ final class Lending {
           return isLent(entry.getValue().exhibit())
               && !seen.copies().isEmpty()
               && setting.borrowers().containsAll(seen.copies())
-              && !isSkippedByItself(setting, entry, all)
+              && !isSkippedByItself(setting, lender, entry, all)
               && ofOthers.stream().noneMatch(other -> areAlike(seen, other))
-              && lent.stream()
-                  .anyMatch(
-                      one ->
-                          seen.seenAt(entry.getValue().exhibit()) > one.goodThrough()
-                              || seen.sharesAnAccount(one))
-              && !isOfAnotherRow(setting, entry, lent);
+              && lent.stream().anyMatch(fault -> mayComeOf(fault, entry, ofOthers));
         });
+  }
+
+  /**
+   * A borrower's rows are rolled back through its lender's later commits, so a wrong lender spoils
+   * them at any position. They count only once they have been read through a sound member.
+   */
+  private static boolean mayComeOf(
+      Anomaly fault, Map.Entry<Anomaly, Filing> entry, List<Anomaly> ofOthers) {
+    Anomaly seen = entry.getKey();
+    Exhibit exhibit = entry.getValue().exhibit();
+    return seen.sharesAnAccount(fault)
+        || (exhibit instanceof Exhibit.Row
+            ? secondLender(exhibit)
+                .filter(member -> !fault.copies().contains(member) && isSound(member, ofOthers))
+                .isEmpty()
+            : seen.seenAt(exhibit) > fault.goodThrough());
+  }
+
+  /** Whether a member has no fault of its own. It may have been given another member's error. */
+  public static boolean isSound(String member, List<Anomaly> anomalies) {
+    return anomalies.stream()
+        .noneMatch(one -> one.copies().contains(member) && one.blame() != Anomaly.Blame.INHERITED);
+  }
+
+  /** The member that was chosen to lend for a second reading of a borrower's row, if any. */
+  static Optional<String> secondLender(Exhibit exhibit) {
+    return exhibit instanceof Exhibit.Row row
+        ? Optional.ofNullable(row.lender())
+        : Optional.empty();
   }
 
   /** A borrower's own slots show what it lacks, if the members agree on that commit. */
   private static boolean isSkippedByItself(
-      Setting setting, Map.Entry<Anomaly, Filing> entry, List<Map.Entry<Anomaly, Filing>> all) {
+      Setting setting,
+      String lender,
+      Map.Entry<Anomaly, Filing> entry,
+      List<Map.Entry<Anomaly, Filing>> all) {
     return entry.getKey().kind() == Kind.MISSING_COMMIT
         && entry.getValue().exhibit() instanceof Exhibit.Placement
-        && hasAnotherMember(setting, entry.getKey().examined())
+        && hasAnotherMember(setting, lender, entry.getKey().examined())
         && all.stream()
             .filter(other -> other.getValue().equals(entry.getValue()))
             .allMatch(other -> setting.borrowers().containsAll(other.getKey().copies()));
   }
 
-  /** The lender's history of a row is right if all its faults are known, and are in other rows. */
-  private static boolean isOfAnotherRow(
-      Setting setting, Map.Entry<Anomaly, Filing> entry, List<Anomaly> lent) {
-    return setting.listsCommits()
-        && entry.getValue().exhibit() instanceof Exhibit.Row row
-        && entry.getKey().isDamageAtRest()
-        && lent.size() < Relation.FEWEST_KEPT
-        && lent.stream().noneMatch(fault -> mayConcern(fault, row.key()));
-  }
-
-  private static boolean mayConcern(Anomaly fault, long account) {
-    return fault.kind() == Kind.WRONG_READ
-        || fault.kind() == Kind.RENUMBERED
-        || fault.accounts().isEmpty()
-        || fault.accounts().size() >= Relation.FEWEST_KEPT
-        || fault.accounts().stream().anyMatch(one -> one.account() == account)
-        || fault.transfers().stream().anyMatch(one -> one.accounts().contains(account));
-  }
-
-  /** Whether the first member is among some copies, and none of the store's other members. */
+  /** Whether some copies include one lender, and none of the store's other members. */
   static boolean blamesTheLenderAlone(Setting setting, Collection<String> copies) {
-    return copies.contains(setting.copies().get(0))
-        && !hasAnotherMember(setting, copies)
-        && hasAnotherMember(setting, setting.copies());
+    return setting.lenders().stream().anyMatch(lender -> blamesAlone(setting, lender, copies));
+  }
+
+  private static boolean blamesAlone(Setting setting, String lender, Collection<String> copies) {
+    return copies.contains(lender)
+        && !hasAnotherMember(setting, lender, copies)
+        && hasAnotherMember(setting, lender, setting.copies());
   }
 
   /** A borrower shows a receipt before its place only if its lender never lists it. */
@@ -104,11 +121,12 @@ final class Lending {
         : listing.copy();
   }
 
-  private static boolean hasAnotherMember(Setting setting, Collection<String> copies) {
+  private static boolean hasAnotherMember(
+      Setting setting, String lender, Collection<String> copies) {
     return copies.stream()
         .anyMatch(
             copy ->
-                !copy.equals(setting.copies().get(0))
+                !copy.equals(lender)
                     && !setting.downstream().contains(copy)
                     && !setting.repeatsAMember(copy));
   }

@@ -142,11 +142,19 @@ enum Relation {
     }
   },
 
-  /** A copy that lists no changes leaves both wrong rows and wrong commits for one bad commit. */
+  /**
+   * A copy that lists no changes leaves both wrong rows and wrong commits for one bad commit. But a
+   * borrower's slots are its own, so a skip that they show is never an effect of a wrong balance.
+   */
   UNLISTED_COPY(Reach.OWN) {
     @Override
     boolean holds(Group group, Event later) {
+      boolean shownBySlots =
+          group.setting.listsCommits()
+              && later.is(Kind.MISSING_COMMIT)
+              && group.cause().exhibit() instanceof Exhibit.Row;
       return !later.is(Kind.LOST_HISTORY)
+          && !shownBySlots
           && Effects.ofOneUnlistedCopy(group.setting, group.cause(), later);
     }
   },
@@ -191,21 +199,24 @@ enum Relation {
   },
 
   /**
-   * Where only reads show the rows, one step may hold several commits, so an error that a transfer
-   * carried on has another size there. It may also be in an account that no read of its source met,
-   * and then shows on several others at once. The entry says which copies it took for effects.
+   * Where commits share a position, or only reads show the rows, one step may hold several commits,
+   * so an error that a transfer carried on has another size there. With reads alone, it may also be
+   * in an account that no read of its source met, and then shows on several others at once. The
+   * entry says which copies it took for effects.
    */
   READ_WITHIN_A_STEP(Reach.PRESUMED) {
     @Override
     boolean holds(Group group, Event later) {
-      return !group.setting.listsCommits()
+      boolean byReads = !group.setting.listsCommits();
+      return (byReads || holdsSeveralTransfers(later))
           && later.isWrittenByATransfer()
           && group.any(
               earlier ->
                   group.wasRead(earlier)
                       && !earlier.copies().containsAll(later.copies())
                       && (earlier.involves(later)
-                          || (later.copies().size() > 1
+                          || (byReads
+                              && later.copies().size() > 1
                               && Collections.disjoint(earlier.copies(), later.copies()))));
     }
   },
@@ -272,6 +283,11 @@ enum Relation {
         || !later.copies().containsAll(cause.copies())
         || metDifferentRows(later)
         || (cause.is(Kind.MISSING_LEG) && group.any(one -> one.is(Kind.STRAY_WRITE)));
+  }
+
+  private static boolean holdsSeveralTransfers(Event event) {
+    return event.exhibit() instanceof Exhibit.Step step
+        && step.changes().stream().filter(change -> Text.isSlot(change.key())).count() > 1;
   }
 
   private static boolean metDifferentRows(Event event) {

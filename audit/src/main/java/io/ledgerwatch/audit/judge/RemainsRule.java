@@ -58,7 +58,7 @@ final class RemainsRule {
               kind, copy, remains.after(), remains.through(), accounts, unnamed + halted));
     }
     String remark =
-        "The last verified snapshot and the transfers that the slots hold since give another row.";
+        "No commit was seen, so the kind is uncertain: a transfer that was applied wrongly would look the same. The last verified snapshot and the transfers that the slots hold since give another row.";
     return wrong.isEmpty()
         ? List.of()
         : List.of(

@@ -3,6 +3,7 @@ package io.ledgerwatch.audit.judge;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.workload.Bank;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a judge knows of a run besides its exhibits.
@@ -13,6 +14,8 @@ import java.util.List;
  * @param borrowers the copies that are shown in a member's history, less what they are seen to lack
  * @param slots the size of each stream's ring; 0 in evidence that does not say
  * @param downstream the copies that the members feed; empty in evidence that does not say
+ * @param standIns the members that lend their history to the borrowers while the first is away or
+ *     slow; empty in evidence that does not say
  */
 public record Setting(
     Bank bank,
@@ -21,7 +24,19 @@ public record Setting(
     boolean listsCommits,
     List<String> borrowers,
     int slots,
-    List<String> downstream) {
+    List<String> downstream,
+    List<String> standIns) {
+
+  public Setting(
+      Bank bank,
+      List<String> copies,
+      boolean streamFed,
+      boolean listsCommits,
+      List<String> borrowers,
+      int slots,
+      List<String> downstream) {
+    this(bank, copies, streamFed, listsCommits, borrowers, slots, downstream, List.of());
+  }
 
   public Setting(Bank bank, List<String> copies, boolean streamFed, boolean listsCommits) {
     this(bank, copies, streamFed, listsCommits, List.of());
@@ -34,6 +49,11 @@ public record Setting(
       boolean listsCommits,
       List<String> borrowers) {
     this(bank, copies, streamFed, listsCommits, borrowers, 0, List.of());
+  }
+
+  /** Every member in whose history the audit may have read a borrower. */
+  public List<String> lenders() {
+    return Stream.concat(Stream.of(copies.get(0)), standIns.stream()).toList();
   }
 
   /** Whether a receipt is known to lie in another row than its own slot. */

@@ -235,22 +235,13 @@ class BorrowedHistoryTest {
   }
 
   @Test
-  void soIsOneSomeWindowsBeforeTheLookIfTheLendersHistoryIsDerived() {
+  void aBorrowerIsRefusedIfNoMemberHasAHistoryToLend() {
     for (CopyKind kind : List.of(ATOMIC, ROWS)) {
       Model model = new Model(1, 4096, kind);
+      assertThat(Copies.refusal(model)).isEmpty();
       model.primary = CopyKind.MEMBER.with(History.NONE);
-      List<Source.Commit> victim = new ArrayList<>();
-      model.skips = commit -> victim.isEmpty() && commit.transfer() != null && victim.add(commit);
-      model.feedInOrder(0);
-      model.clock.pass(1200);
-      Store store = model.uniform();
-      long heartbeat = model.source.lastHeartbeat();
-      follow(model, store, heartbeat);
-      Changes lent =
-          model.clock.await(
-              new Copy.Plain(store, "primary").changes(WantedRows.SLOTS, 1, heartbeat));
-      assertThat(model.listed(store, SLOTS, 1, heartbeat).orElseThrow().size())
-          .isEqualTo(lent.size() - 1);
+      assertThat(Copies.refusal(model).orElseThrow())
+          .startsWith("copy must borrow a member's row history");
     }
   }
 
@@ -259,7 +250,6 @@ class BorrowedHistoryTest {
     for (int seed = 0; seed < 6; seed++) {
       boolean ordered = seed % 2 == 0;
       Model model = new Model(seed, 512, new CopyKind(History.NONE, false, false, true, ordered));
-      model.primary = seed < 3 ? CopyKind.MEMBER : CopyKind.MEMBER.with(History.NONE);
       new Pipeline(model, 0, false);
       Store store = model.uniform();
       model.clock.pass(1000);
@@ -277,10 +267,6 @@ class BorrowedHistoryTest {
       if (!ordered) {
         // A row may vanish in a reload.
         due.put(4L, model.source.at(heartbeat, 4L));
-      }
-      if (!ordered && model.primary.history() == History.NONE) {
-        // A store that lists no changes may have had any balance.
-        due.put(3L, model.source.at(heartbeat, 3L));
       }
       assertThat(model.scanned(store, heartbeat)).contains(due);
     }

@@ -34,21 +34,33 @@ class LendingTest {
   }
 
   @Test
-  void anEarlierFaultOfAnotherAccountIsItsOwn() {
-    assertThat(entries(stray("a"), wrongRow(9, 40)))
-        .containsExactly("damaged-row [f] unexamined []", "stray-write [a] unexamined [f]");
-  }
-
-  @Test
-  void soIsALaterOne() {
-    assertThat(entries(stray("a"), stray("f"), wrongRow(9, 60)))
-        .containsExactly("damaged-row [f] unexamined []", "stray-write [a] unexamined [f]");
-  }
-
-  @Test
-  void unlessTheSearchMayHaveLeftOutFaultsOfTheLender() {
-    assertThat(entries(stray("a"), stray("a", 51), stray("a", 52), stray("a", 53), wrongRow(9, 60)))
+  void aRowThatWasReadThroughAWrongLenderCountsAtNoPosition() {
+    assertThat(entries(stray("a"), wrongRow(9, 40), wrongRow(8, 60)))
         .containsExactly("stray-write [a] unexamined [f]");
+  }
+
+  @Test
+  void aRowThatWasReadThroughASoundMemberCountsHoweverManyFaultsTheLenderHas() {
+    assertThat(
+            entries(
+                stray("a"),
+                stray("a", 51),
+                stray("a", 52),
+                stray("a", 53),
+                wrongRow(9, 60).lentBy("b")))
+        .containsExactly("damaged-row [f] unexamined []", "stray-write [a] unexamined [f]");
+  }
+
+  @Test
+  void aRowInWhichTheLenderIsWrongTooGetsNoEntryOfItsOwn() {
+    assertThat(entries(stray("a"), wrongRow(3, 60).lentBy("b")))
+        .containsExactly("stray-write [a] unexamined [f]");
+  }
+
+  @Test
+  void aRowDoesNotCountIfTheSecondLenderIsWrongToo() {
+    assertThat(entries(stray("a"), stray("b", 55), wrongRow(9, 60).lentBy("b")))
+        .noneMatch(entry -> entry.startsWith("damaged-row"));
   }
 
   @Test
@@ -71,10 +83,9 @@ class LendingTest {
 
   @Test
   void aWrongRowThatHealedIsNoOtherFaultThanOneThatLasted() {
-    List<Observation> once = ((Exhibit.Row) wrongRow(5, 40)).observations().subList(0, 2);
+    List<Observation> once = wrongRow(5, 40).observations().subList(0, 2);
     Exhibit lasted =
-        ((Exhibit.Row) wrongRow(9, 60))
-            .with(List.of(new Observation(Source.RECOVERED_READ, "f", 70, true, "7")));
+        wrongRow(9, 60).with(List.of(new Observation(Source.RECOVERED_READ, "f", 70, true, "7")));
     Exhibit healed =
         new Exhibit.Row(
             "f", 5, List.of(new Observation(Source.CHECKED, "f", 5, true, "100"), once.get(1)));
@@ -105,6 +116,18 @@ class LendingTest {
   }
 
   @Test
+  void aMemberThatLendsWhileTheFirstIsAwaySpoilsRowsAsTheFirstDoes() {
+    Setting same =
+        new Setting(
+            Court.BANK, ALL, false, true, List.of("f"), 64, List.of("f"), List.of("b", "c"));
+
+    assertThat(entries(same, stray("b"), stray("f"), wrongRow(9, 60), wrongRow(8, 60).lentBy("b")))
+        .containsExactly("stray-write [b] unexamined [f]");
+    assertThat(entries(same, stray("b"), wrongRow(9, 60).lentBy("a")))
+        .containsExactly("damaged-row [f] unexamined []", "stray-write [b] unexamined [f]");
+  }
+
+  @Test
   void itHasNoVoteOnPositions() {
     Map<String, Long> positions = Map.of("a", 51L, "b", 50L, "c", 50L, "f", 51L);
     assertThat(Court.ruling(SETTING, new Exhibit.Numbering(new Heartbeat(5, 1, 1), 40, positions)))
@@ -131,7 +154,7 @@ class LendingTest {
         copy, Exhibit.Grain.POSITION, at, at, List.of(3L), changes, List.of(), List.of());
   }
 
-  private static Exhibit wrongRow(long key, long seenAt) {
+  private static Exhibit.Row wrongRow(long key, long seenAt) {
     return new Exhibit.Row(
         "f",
         key,
@@ -142,11 +165,15 @@ class LendingTest {
   }
 
   private static List<String> entries(Exhibit... exhibits) {
+    return entries(SETTING, exhibits);
+  }
+
+  private static List<String> entries(Setting setting, Exhibit... exhibits) {
     List<Filing> filings =
         Stream.of(exhibits)
             .map(one -> new Filing(one, Check.COMMITS, Instant.EPOCH, Instant.EPOCH, List.of()))
             .toList();
-    return Grouping.entries(new Judge(SETTING), filings, SearchExtent.through(ALL, 100)).stream()
+    return Grouping.entries(new Judge(setting), filings, SearchExtent.through(ALL, 100)).stream()
         .map(Grouping.Entry::finding)
         .map(one -> one.kind() + " " + one.copies() + " unexamined " + one.unexamined())
         .sorted()

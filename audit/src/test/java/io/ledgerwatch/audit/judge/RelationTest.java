@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -112,6 +113,26 @@ class RelationTest {
                           c, true, copies.contains(c) ? own : others, List.of(), List.of()))
               .toList();
       exhibit = new Exhibit.Placement(new TransferId(1, at), null, shown);
+      return this;
+    }
+
+    Seen withReceipts(int count) {
+      List<Exhibit.Change> changes =
+          LongStream.concat(
+                  LongStream.of(account),
+                  LongStream.range(0, count).map(slot -> Streams.slotKey(1, slot, 64)))
+              .mapToObj(key -> new Exhibit.Change(at, key, null, "1"))
+              .toList();
+      exhibit =
+          new Exhibit.Step(
+              copies.get(0),
+              Exhibit.Grain.POSITION,
+              at,
+              at,
+              List.of(),
+              changes,
+              List.of(),
+              List.of());
       return this;
     }
 
@@ -327,6 +348,36 @@ class RelationTest {
     joins(Relation.UNLISTED_COPY, leg, seen(Kind.MALFORMED_ROW, "sink", 20).in(8));
     assertThat(entries(seen(Kind.MISSING_LEG, "b", 10), seen(Kind.MALFORMED_ROW, "b", 20).in(8)))
         .hasSize(2);
+  }
+
+  @Test
+  void aSkipThatABorrowersSlotsShowIsNoEffectOfItsWrongRow() {
+    Seen row = seen(Kind.DAMAGED_ROW, "sink", 10).since(5);
+    Seen skip = seen(Kind.MISSING_COMMIT, "sink", 20).in(8);
+
+    assertThat(entries(row, skip)).containsExactly("damaged-row sink", "missing-commit sink");
+    joins(Relation.UNLISTED_COPY, row, seen(Kind.MALFORMED_ROW, "sink", 20).in(8));
+    joins(Relation.UNLISTED_COPY, seen(Kind.MISSING_LEG, "sink", 10), skip);
+  }
+
+  @Test
+  void withNoHistoryASkipJoinsTheWrongRowOfItsCopy() {
+    Setting byReads = new Setting(SETTING.bank(), ALL, false, false);
+    Group row = new Group(byReads, COVERED, Set.of(), seen(Kind.DAMAGED_ROW, "b", 10).event());
+
+    assertThat(Relation.UNLISTED_COPY.holds(row, seen(Kind.MISSING_COMMIT, "b", 20).in(8).event()))
+        .isTrue();
+  }
+
+  @Test
+  void anErrorMayBeCarriedOnInAnotherSizeWhereTransfersShareAPosition() {
+    Group source = new Group(SETTING, COVERED, Set.of(), seen(Kind.WRONG_AMOUNT, "a", 10).event());
+    Predicate<Seen> follows = later -> Relation.READ_WITHIN_A_STEP.holds(source, later.event());
+
+    assertThat(follows.test(seen(Kind.WRONG_AMOUNT, "a b c", 11).withReceipts(2))).isTrue();
+    assertThat(follows.test(seen(Kind.WRONG_AMOUNT, "a b c", 11).withReceipts(1))).isFalse();
+    assertThat(follows.test(seen(Kind.WRONG_AMOUNT, "b c", 11).in(8).withReceipts(2))).isFalse();
+    assertThat(follows.test(seen(Kind.DAMAGED_ROW, "b", 11))).isFalse();
   }
 
   @Test

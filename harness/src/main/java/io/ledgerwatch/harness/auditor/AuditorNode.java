@@ -142,7 +142,10 @@ public final class AuditorNode {
             Copies.exactPositions(plain, plain.copies().get(0)),
             Copies.borrowers(plain),
             spec.slots(),
-            plain.copies().stream().filter(copy -> plain.kind(copy).downstream()).toList());
+            plain.copies().stream().filter(copy -> plain.kind(copy).downstream()).toList(),
+            Copies.borrowers(plain).isEmpty()
+                ? List.of()
+                : Copies.lenders(plain).stream().skip(1).toList());
     keeper = new FactKeeper(loop, setting, given.shelf(), given.wallClock());
     tallies = new NotedTallies(network, loop, this::notesFor, keeper::learn);
     reads =

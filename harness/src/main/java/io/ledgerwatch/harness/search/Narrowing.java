@@ -165,6 +165,13 @@ record Narrowing(
         || !all.stream().allMatch(other -> one.isLike(other, slice));
   }
 
+  /**
+   * Whether slices in which the copies differ did not fit, so that no copy speaks for the others.
+   */
+  boolean leavesOutDifferences() {
+    return speakers.size() > 1;
+  }
+
   /** What is needed of one of the readings. */
   Versions versions(TalliedRead reading) {
     return new Versions(cuts.getOrDefault(reading.total(), Versions.ALL).ends(), chosen);

@@ -139,7 +139,10 @@ public final class Searches {
 
   /** Whether nothing is left to examine, for now. */
   public boolean idle() {
-    return hasExamined() && rereads.idle() && bounds.idle();
+    return hasExamined()
+        && spares.stream().noneMatch(SpareReading::owesASecondReading)
+        && rereads.idle()
+        && bounds.idle();
   }
 
   private boolean hasExamined() {

@@ -111,7 +111,11 @@ final class SpareExaminer {
                 Futures.all(
                     rows.stream()
                         .map(
-                            row -> watcher.watch(row, through, seen -> file(List.of(seen), "rows")))
+                            row ->
+                                watcher.watch(
+                                    row,
+                                    through,
+                                    seen -> file(List.of(seen.lentBy(lender)), "rows")))
                         .toList()));
   }
 
@@ -135,8 +139,8 @@ final class SpareExaminer {
 
   private void file(List<? extends Exhibit> exhibits, String what) {
     String step =
-        "While %s was away, held the %s of %s against those of %s."
-            .formatted(auditors.layout().source(borrower), what, borrower, lender);
+        "Held the %s of %s against those of %s, as its usual lender was away or at fault."
+            .formatted(what, borrower, lender);
     source.keeper().file(exhibits, Check.AGREEMENT, seenAt, List.of(step));
   }
 

@@ -9,12 +9,15 @@ import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Tallier;
 import io.ledgerwatch.audit.copy.Copies;
+import io.ledgerwatch.audit.judge.Anomaly;
+import io.ledgerwatch.audit.judge.Lending;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.check.TalliedRead;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.check.Windows;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -31,12 +34,20 @@ import org.slf4j.LoggerFactory;
  * Reads a borrower while the member that lends to it is away, if the others have positions of their
  * own. Its changes and its snapshots are held against those that another member has passed with.
  * This moves no progress: the audit still goes through the same windows once the lender is back.
+ *
+ * <p>A lender that is at fault makes the borrower's snapshots fail whether they are wrong or not.
+ * The borrower's rows are then read again through a sound member, whatever positions that one has.
  */
 final class SpareReading {
   private static final Logger LOG = LoggerFactory.getLogger(SpareReading.class);
 
   /** A member counts as away once another has been read for so many more windows. */
   private static final int AWAY_WINDOWS = 8;
+
+  /**
+   * A run that has failed waits for so many tries at reading the borrower through a sound member.
+   */
+  private static final int TRIES_AFTER_A_FAULT = 4;
 
   private static final Duration PAUSE = Duration.ofMillis(500);
   private static final Duration LIMIT = Duration.ofSeconds(20);
@@ -58,6 +69,7 @@ final class SpareReading {
   private boolean looking;
   private boolean examining;
   private boolean differed;
+  private int triesLeft = TRIES_AFTER_A_FAULT;
 
   private SpareReading(CopySource source, String borrower) {
     this.source = source;
@@ -79,22 +91,71 @@ final class SpareReading {
     return !examining;
   }
 
+  /** Whether the borrower has yet to be read through a sound member, as its lender is at fault. */
+  boolean owesASecondReading() {
+    return triesLeft > 0 && !differed && soundMember().isPresent();
+  }
+
   /** Starts a look, if one is due. */
   void advance() {
-    if (looking || differed || spares.isEmpty()) {
+    if (looking || differed) {
+      return;
+    }
+    Optional<CompletableFuture<Void>> look =
+        soundMember().map(this::readAgain).or(() -> chooseLender().map(this::look));
+    if (look.isEmpty() && spares.isEmpty()) {
       return;
     }
     looking = true;
     loop.when(
-        chooseLender().map(this::look).orElse(completedFuture(null)),
+        look.orElse(completedFuture(null)),
         (done, failure) -> {
           Futures.crashOn(failure);
           loop.schedule(PAUSE, () -> looking = false);
         });
   }
 
+  /** A sound member to read through, if a lender's fault may have spoiled a snapshot. */
+  private Optional<String> soundMember() {
+    if (windows.unverified().stream()
+        .noneMatch(one -> one.failedSnapshots().containsKey(borrower))) {
+      return Optional.empty();
+    }
+    List<Anomaly> anomalies =
+        source.keeper().facts().filings().stream()
+            .flatMap(filing -> source.keeper().judge().anomalies(filing.exhibit()).stream())
+            .toList();
+    return anomalies.stream()
+            .noneMatch(
+                one ->
+                    !Collections.disjoint(
+                        one.copies(), source.keeper().judge().setting().lenders()))
+        ? Optional.empty()
+        : Copies.likeTheFirstMember(source.store()).stream()
+            .filter(member -> Lending.isSound(member, anomalies))
+            .max(Comparator.comparingLong(this::lastRead));
+  }
+
+  /** Holds the borrower's rows against the member's latest snapshot that both have reached. */
+  private CompletableFuture<Void> readAgain(String member) {
+    long reached = lastRead(borrower);
+    Window right = windows.verified();
+    Window end =
+        last(
+            windows.unverified().stream(),
+            one -> one.ordinal() <= reached && one.snapshots().containsKey(member));
+    CompletableFuture<Void> compared =
+        end.ordinal() <= Math.max(right.ordinal(), rowsRight)
+            ? completedFuture(null)
+            : compareRows(new LentReader(source, borrower, member), right, end);
+    return compared.thenRun(() -> triesLeft = rowsRight == end.ordinal() ? 0 : triesLeft - 1);
+  }
+
   /** A lender stays until it is away too, as a new one's history must be opened first. */
   private Optional<LentReader> chooseLender() {
+    if (spares.isEmpty()) {
+      return Optional.empty();
+    }
     String furthest = spares.stream().max(Comparator.comparingLong(this::lastRead)).orElseThrow();
     Predicate<String> isAway = member -> lastRead(furthest) - lastRead(member) >= AWAY_WINDOWS;
     if (!isAway.test(first)) {
@@ -168,7 +229,7 @@ final class SpareReading {
             });
   }
 
-  /** Takes the lender's latest snapshot, piece by piece, so that one is in memory at a time. */
+  /** Takes the lender's latest snapshot. */
   private CompletableFuture<Void> compareRows(LentReader lent) {
     String lender = lent.lender();
     Window end =
@@ -179,11 +240,15 @@ final class SpareReading {
         last(
             sound(lender),
             one -> one.ordinal() == rowsRight || one.snapshots().containsKey(borrower));
-    if (differed || end.ordinal() <= right.ordinal()) {
-      return completedFuture(null);
-    }
+    return differed || end.ordinal() <= right.ordinal()
+        ? completedFuture(null)
+        : compareRows(lent, right, end);
+  }
+
+  /** Goes piece by piece, so that one is in memory at a time. */
+  private CompletableFuture<Void> compareRows(LentReader lent, Window right, Window end) {
     CompletableFuture<Boolean> same = completedFuture(true);
-    for (Piece due : Objects.requireNonNull(end.snapshots().get(lender)).pieces()) {
+    for (Piece due : Objects.requireNonNull(end.snapshots().get(lent.lender())).pieces()) {
       same =
           same.thenCompose(
               soFar -> soFar ? compareRows(lent, right, end, due) : completedFuture(false));

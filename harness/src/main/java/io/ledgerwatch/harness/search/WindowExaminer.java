@@ -22,6 +22,7 @@ import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.audit.search.WindowSearch;
 import io.ledgerwatch.audit.search.WindowSearch.Side;
 import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.TalliedRead;
@@ -98,6 +99,9 @@ final class WindowExaminer {
   /** The windows whose rows have been asked for. */
   private final Set<Long> asked = new HashSet<>();
 
+  /** Whether some search has gone without a part of its window in which the copies may differ. */
+  private boolean leftOut;
+
   WindowExaminer(
       Auditors auditors,
       Ledger ledger,
@@ -146,14 +150,44 @@ final class WindowExaminer {
       asked.add(end.ordinal());
     }
     return Narrowing.of(loop, auditors, slowWork, readings)
-        .thenCompose(narrowing -> find(start, end, readings, narrowing))
         .thenCompose(
-            found ->
-                found.isEmpty()
-                    ? CompletableFuture.completedFuture(readings.isEmpty())
-                    : explain(start, end, found.get(), failure)
-                        .thenApply(
-                            complete -> complete && found.get().sides.size() == readings.size()));
+            narrowing -> {
+              leftOut |= narrowing.leavesOutDifferences();
+              return find(start, end, readings, narrowing);
+            })
+        .thenComposeAsync(
+            found -> {
+              boolean all = found.map(some -> some.sides.size()).orElse(0) == readings.size();
+              leftOut |= !all;
+              return found
+                  .map(some -> explain(start, end, some, failure))
+                  .orElseGet(() -> CompletableFuture.completedFuture(true))
+                  .thenCompose(complete -> completeFiled(end).thenApply(done -> complete && all));
+            },
+            loop);
+  }
+
+  /**
+   * An earlier window's exhibit may say that a copy lacks what it has in a part that was left out.
+   */
+  private CompletableFuture<?> completeFiled(Window end) {
+    return Futures.all(
+        keeper.facts().filings().stream()
+            .filter(filing -> leftOut && filing.exhibit() instanceof Exhibit.Placement)
+            .map(
+                filing ->
+                    withUnsearched(end, List.of(filing.exhibit()))
+                        .thenAccept(
+                            whole ->
+                                keeper.file(
+                                    whole, filing.check(), filing.reportedAt(), filing.steps())))
+            .toList());
+  }
+
+  private CompletableFuture<List<Exhibit>> withUnsearched(Window end, List<Exhibit> exhibits) {
+    return leftOut
+        ? new UnsearchedReceipts(loop, auditors, audit.windows(), end).add(exhibits)
+        : CompletableFuture.completedFuture(exhibits);
   }
 
   /** Fetches rows until they hold every receipt of the transfers that they put in doubt. */
@@ -283,6 +317,7 @@ final class WindowExaminer {
             new PeerSteps(loop, auditors, workedOut, () -> placed.set(false))::add, loop)
         .thenComposeAsync(
             new EarlierReceipts(loop, auditors, judge, audit.windows(), start)::add, loop)
+        .thenComposeAsync(exhibits -> withUnsearched(end, exhibits), loop)
         .thenComposeAsync(
             new HeldRows(loop, auditors, slowWork, search, served, () -> placed.set(false))::add,
             loop)

@@ -13,11 +13,6 @@ class AddedRowSimulationTest {
     Schedules.requireAllHold(5, Schedules.withModes(AddsARow::new, Mode.NO_HISTORY));
   }
 
-  @Test
-  void soItIsBesideABorrower() {
-    Schedules.requireAllHold(2, Schedules.withModes(seed -> new AddsARow(-seed), Mode.NO_HISTORY));
-  }
-
   private static final class AddsARow extends BugSchedule {
     AddsARow(long seed) {
       super(seed);

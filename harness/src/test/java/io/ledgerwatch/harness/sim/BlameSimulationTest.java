@@ -1,7 +1,6 @@
 package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
@@ -24,19 +23,14 @@ class BlameSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "all that is wrong on one borrower is taken for effects of its first fault",
-      failsWith = "no entry for SKIPPED_ENTRY")
   void aBorrowersSkipAfterAnotherFaultOfItsOwnHasAnEntry() {
     Schedules.requireStillHold(BlameSimulationTest::pair, 7700025, 7700045);
   }
 
   @Test
-  @KnownIssue(
-      value = "a borrower is read through a lender that keeps getting balances wrong",
-      failsWith = "an entry for no bug(?s:.*)wrong-read-\\d+-follower")
   void aSoundBorrowerHasNoWrongReadBesideAFaultyLender() {
     Schedules.requireStillHold(BlameSimulationTest::bug, 7800004);
+    Schedules.requireStillHold(BugSchedule::new, -194);
   }
 
   @Test

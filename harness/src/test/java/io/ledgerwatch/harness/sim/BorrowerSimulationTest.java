@@ -19,8 +19,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** Whole runs beside a follower that borrows its history, which is what a negative seed draws. */
 class BorrowerSimulationTest {
@@ -93,12 +91,11 @@ class BorrowerSimulationTest {
     Schedules.requireAllHold(2, seed -> new Stuck(-seed));
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"OWN_POSITIONS", "NO_HISTORY"})
-  void itIsReadWhileTheOnlyMemberThatCanLendInTheRunsPositionsIsAway(Mode mode) {
+  @Test
+  void itIsReadWhileTheOnlyMemberThatCanLendInTheRunsPositionsIsAway() {
     for (Harm harm : Harm.values()) {
       Schedules.requireAllHold(
-          2, Schedules.withModes(seed -> new LenderAwaySchedule(-seed, harm), mode));
+          2, Schedules.withModes(seed -> new LenderAwaySchedule(-seed, harm), Mode.OWN_POSITIONS));
     }
   }
 

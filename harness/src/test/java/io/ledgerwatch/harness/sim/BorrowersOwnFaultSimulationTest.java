@@ -7,58 +7,62 @@ import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A member drops a leg. Just after, a follower that borrows its history skips a commit. */
+/** A member drops a leg. Just after, a follower that borrows its history goes wrong too. */
 class BorrowersOwnFaultSimulationTest {
   @Test
   void bothAreBlamed() {
-    play("replica-2");
+    play("replica-2", 1, Bug.SKIPPED_ENTRY);
   }
 
   @Test
   void alsoIfThatMemberIsTheLender() {
-    play("primary");
+    play("primary", 1, Bug.SKIPPED_ENTRY);
   }
 
   @Test
-  void andIfTheStoreHasNoHistory() {
-    Schedules.requireAllHold(2, withNoHistory(Bug.SKIPPED_ENTRY));
+  void aBorrowersRottenRowIsBlamedBesideOneFaultOfItsLender() {
+    play("primary", 1, Bug.BIT_ROT);
   }
 
   @Test
-  @KnownIssue(
-      value = "with no history, a borrower's rows are not examined once its lender is wrong",
-      failsWith = "only \\[primary] blamed.*unexamined \\[[^\\]]*follower]")
-  void soIsARowThatRotsThere() {
-    Schedules.requireAllHold(2, withNoHistory(Bug.BIT_ROT));
+  void aBorrowersRottenRowIsBlamedBesideManyFaultsOfItsLender() {
+    play("primary", 8, Bug.BIT_ROT);
   }
 
   @Test
-  @KnownIssue(
-      value = "with no history, what the lender gives wrongly can be laid to its borrower",
-      failsWith = "an entry for no bug(?s:.*)-follower: commit null")
   void aSoundBorrowerIsNotBlamedForItsLendersWrongRow() {
-    Schedules.requireStillHold(
-        Schedules.withModes(seed -> new LendersFault(-seed), Mode.NO_HISTORY), 63, 101, 114);
+    Schedules.requireAllHold(8, seed -> new LendersFault(-seed));
   }
 
-  private static LongFunction<Schedule> withNoHistory(Bug second) {
-    return Schedules.where(
-        seed -> new TwoFaults(-seed, "primary", second),
-        one -> one.modes.equals(Set.of(Mode.DOWNSTREAM, Mode.BORROWED, Mode.NO_HISTORY)));
-  }
-
-  private static void play(String member) {
+  @Test
+  void aSoundBorrowerIsNotBlamedForAMemberThatLendsWhileTheFirstIsAway() {
     Schedules.requireAllHold(
         2,
         Schedules.where(
-            seed -> new TwoFaults(-seed, member, Bug.SKIPPED_ENTRY),
+            seed ->
+                new BugSchedule(-seed) {
+                  @Override
+                  void plan() {
+                    troubled = false;
+                    underLoad(
+                        1000, 1200, () -> cluster.copy("primary").goDown(8000 * World.MILLISECOND));
+                    underLoad(
+                        1200, 1300, () -> arm(new Plant(Bug.SILENT_CORRUPTION, "replica-1", 1)));
+                  }
+                },
+            one -> one.modes.equals(Set.of(Mode.DOWNSTREAM, Mode.BORROWED))));
+  }
+
+  private static void play(String member, int strikes, Bug second) {
+    Schedules.requireAllHold(
+        2,
+        Schedules.where(
+            seed -> new TwoFaults(-seed, member, strikes, second),
             one -> one.modes.equals(Set.of(Mode.DOWNSTREAM, Mode.BORROWED))));
   }
 
@@ -78,11 +82,13 @@ class BorrowersOwnFaultSimulationTest {
 
   private static final class TwoFaults extends BugSchedule {
     private final String member;
+    private final int strikes;
     private final Bug second;
 
-    TwoFaults(long seed, String member, Bug second) {
+    TwoFaults(long seed, String member, int strikes, Bug second) {
       super(seed, drawn -> Specs.of(new Bank(1, 400, 400_000, 0, 5), 2, 40, 2, 1, 2));
       this.member = member;
+      this.strikes = strikes;
       this.second = second;
       troubled = false;
       reading = false;
@@ -94,7 +100,7 @@ class BorrowersOwnFaultSimulationTest {
           1000,
           2000,
           () -> {
-            arm(new Plant(Bug.TORN_REPLICATION, member, 1));
+            arm(new Plant(Bug.TORN_REPLICATION, member, strikes));
             armAfterTheFirstStrike();
           });
     }

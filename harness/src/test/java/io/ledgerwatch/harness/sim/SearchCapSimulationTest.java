@@ -9,6 +9,7 @@ import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
 import io.ledgerwatch.testing.KnownIssue;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -56,6 +57,65 @@ class SearchCapSimulationTest {
       failsWith = "no commit is named.*FAIL.*: commit null")
   void andIfTheStoreHasNoHistory() {
     withNoHistory(400);
+  }
+
+  @Test
+  void noSoundCopyIsBlamedThoughMoreCommitsChangePlacesThanFit() {
+    for (long answerBytes : new long[] {400, 1500, 4000}) {
+      Schedules.requireAllHold(
+          2,
+          Schedules.withNoMode(
+              seed ->
+                  new BugSchedule(seed, SearchCapSimulationTest::busy) {
+                    @Override
+                    void plan() {
+                      troubled = false;
+                      reading = false;
+                      room = new AuditorRoom(ANY, ANY, answerBytes, ANY, ANY, ANY);
+                      underLoad(
+                          1000, 2000, () -> arm(new Plant(Bug.REORDERED_ENTRY, "replica-2", 50)));
+                    }
+
+                    @Override
+                    void judge(RunState report) {
+                      require(
+                          report.findings().stream()
+                              .allMatch(entry -> entry.copies().equals(List.of("replica-2"))),
+                          Broken.Invariant.RIGHT_FINDING,
+                          "a sound copy is blamed",
+                          report);
+                    }
+                  }));
+    }
+  }
+
+  @Test
+  void aSearchThatGivesUpSaysThatTheKindIsUncertain() {
+    Schedules.requireAllHold(
+        1,
+        Schedules.where(
+            seed ->
+                new BugSchedule(seed, SearchCapSimulationTest::busy) {
+                  @Override
+                  void plan() {
+                    troubled = false;
+                    reading = false;
+                    room = new AuditorRoom(ANY, ANY, 400, ANY, ANY, ANY);
+                    underLoad(2000, 3000, () -> arm(new Plant(Bug.TORN_COMMIT, null, 1)));
+                  }
+
+                  @Override
+                  void judge(RunState report) {
+                    Finding entry = report.findings().get(0);
+                    require(
+                        Bug.TORN_COMMIT.isCalled(entry.kind())
+                            || entry.summary().contains("the kind is uncertain"),
+                        Broken.Invariant.RIGHT_FINDING,
+                        "a wrong kind is given as sure",
+                        report);
+                  }
+                },
+            drawn -> drawn.modes.equals(Set.of(Mode.NO_HISTORY))));
   }
 
   /** A position's commits do not fit, but those of later windows with few transfers do. */

@@ -42,9 +42,10 @@ public enum Mode {
     return modes;
   }
 
-  /** The same, beside a follower with borrowed history. */
+  /** The same, beside a follower with borrowed history, which the members must have to lend. */
   public static Set<Mode> withABorrower(World world) {
     Set<Mode> modes = draw(world);
+    modes.remove(NO_HISTORY);
     modes.addAll(List.of(DOWNSTREAM, BORROWED));
     if (world.chance(0.4)) {
       modes.add(ROW_BY_ROW);
