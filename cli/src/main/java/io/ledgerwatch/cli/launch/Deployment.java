@@ -6,7 +6,6 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.api.kit.Ports;
-import io.ledgerwatch.audit.copy.Copies;
 import io.ledgerwatch.cli.doctor.Doctor;
 import io.ledgerwatch.cli.fault.Equipment;
 import io.ledgerwatch.cli.fault.StoreControl;
@@ -197,7 +196,7 @@ public final class Deployment implements AutoCloseable {
       if (flaw.isPresent()) {
         throw new UsageException("store: " + flaw.get() + ", so some rows would go unchecked");
       }
-      Optional<String> refusal = Copies.refusal(opened);
+      Optional<String> refusal = connection().refusal(opened);
       if (refusal.isPresent()) {
         throw new UsageException(
             (plan.store().history() ? "store: " : "store.history: ") + refusal.get());

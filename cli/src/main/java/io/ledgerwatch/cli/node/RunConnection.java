@@ -7,6 +7,7 @@ import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreWrapper;
+import io.ledgerwatch.audit.copy.Copies;
 import io.ledgerwatch.cli.adapter.AdapterLoader;
 import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.Topology;
@@ -59,6 +60,24 @@ public final class RunConnection implements AutoCloseable {
   /** Opens the store with all of its copies, but not the followers that the user feeds. */
   public Store openStore() {
     return openStore(UnaryOperator.identity());
+  }
+
+  /**
+   * Why the run's copies cannot be audited, if they cannot. Only members with no history can leave
+   * a follower with none to borrow, so only then are the followers opened.
+   *
+   * @param members the store as {@link #openStore()} gives it
+   */
+  public Optional<String> refusal(Store members) {
+    Optional<String> ofMembers = Copies.refusal(members);
+    if (ofMembers.isPresent() || Copies.exactPositions(members, members.copies().get(0))) {
+      return ofMembers;
+    }
+    UnaryOperator<Store> asItIs = UnaryOperator.identity();
+    try (Store all =
+        join(openStore(), wiring.followers(), one -> open(one, asItIs), false, System::nanoTime)) {
+      return Copies.refusal(all);
+    }
   }
 
   /**

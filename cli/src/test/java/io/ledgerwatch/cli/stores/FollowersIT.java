@@ -7,6 +7,7 @@ import io.ledgerwatch.wire.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,14 @@ class FollowersIT {
     assertThat(edit.path("first_bad_commit").isString())
         .as("no commit of the store is to blame")
         .isFalse();
+  }
+
+  @Test
+  void anEtcdMirrorIsRefusedIfTheStoreLendsNoHistory() throws Exception {
+    Program.assumeInstalled("etcd", "etcdctl");
+    launch("mirror", "mirror", "--set", "store.history=false");
+    assertThat(runs.get("mirror").expect(2))
+        .contains("store.history: mirror must borrow a member's row history");
   }
 
   @Test
@@ -145,21 +154,27 @@ class FollowersIT {
 
   private void startOn(String pipeline, String... plans) throws IOException {
     for (String plan : plans) {
-      String four =
-          IntStream.generate(ports)
-              .limit(4)
-              .mapToObj(Integer::toString)
-              .collect(Collectors.joining(" "));
-      List<String> command =
-          List.of(
-              EXAMPLES.resolve(pipeline + ".sh").toString(),
-              EXAMPLES.resolve(plan + ".toml").toString(),
-              "--out",
-              dir.resolve(plan).toString());
-      Map<String, String> variables = new HashMap<>(environment);
-      variables.put("PORTS", four);
-      runs.put(plan, new Program(dir, variables, command));
+      launch(pipeline, plan);
     }
+  }
+
+  private void launch(String pipeline, String plan, String... options) throws IOException {
+    String four =
+        IntStream.generate(ports)
+            .limit(4)
+            .mapToObj(Integer::toString)
+            .collect(Collectors.joining(" "));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                EXAMPLES.resolve(pipeline + ".sh").toString(),
+                EXAMPLES.resolve(plan + ".toml").toString(),
+                "--out",
+                dir.resolve(plan).toString()));
+    command.addAll(List.of(options));
+    Map<String, String> variables = new HashMap<>(environment);
+    variables.put("PORTS", four);
+    runs.put(plan, new Program(dir, variables, command));
   }
 
   private void expectPass(String plan, String follower) throws Exception {
