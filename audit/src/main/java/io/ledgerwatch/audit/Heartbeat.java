@@ -4,13 +4,15 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Values;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.zip.CRC32;
 
 /**
  * A commit that every copy shows, and that is never the same twice. All leaders write one row, each
  * time on condition of what it held, so the heartbeats of one history form a chain.
  *
  * @param ordinal one more than that of the heartbeat that it replaced
- * @param nonce random. Its top bits are the same throughout a run, and so tell runs apart
+ * @param nonce random. Its top bits are the same throughout a run, and so tell runs apart. Its
+ *     lowest bits are a checksum of the rest of the heartbeat
  * @param floor a position on the members that comes before it; 0 until the bank is open. After a
  *     restore, the surviving heartbeat thus tells how much survived
  */
@@ -21,6 +23,7 @@ public record Heartbeat(long ordinal, long nonce, long floor) {
   public static final Heartbeat NONE = new Heartbeat(0, 0, 0);
 
   private static final int OWN_BITS = 40;
+  private static final long CHECKSUM_MASK = 0xFFF;
 
   public static Heartbeat read(Values values, int i) {
     byte[] bytes = values.get(i);
@@ -38,10 +41,23 @@ public record Heartbeat(long ordinal, long nonce, long floor) {
     return new Heartbeat(ordinal + 1, random >>> 4, Math.max(floor, position)).inTheRunOf(this);
   }
 
-  /** The same, as one of the run that wrote another. The first of a run stays as it is. */
+  /** The same, as one of the run that wrote another. The first of a run keeps its own run. */
   public Heartbeat inTheRunOf(Heartbeat other) {
     long run = (other.equals(NONE) ? this : other).nonce >>> OWN_BITS;
-    return new Heartbeat(ordinal, run << OWN_BITS | (nonce & ((1L << OWN_BITS) - 1)), floor);
+    return new Heartbeat(ordinal, run << OWN_BITS | (nonce & ((1L << OWN_BITS) - 1)), floor)
+        .withChecksum();
+  }
+
+  /** Whether a leader can have written it, on any branch of history. Release 0.5.0 wrote none. */
+  public boolean hasChecksum() {
+    return equals(withChecksum());
+  }
+
+  private Heartbeat withChecksum() {
+    long rest = nonce & ~CHECKSUM_MASK;
+    CRC32 checksum = new CRC32();
+    checksum.update(new Heartbeat(ordinal, rest, floor).bytes());
+    return new Heartbeat(ordinal, rest | (checksum.getValue() & CHECKSUM_MASK), floor);
   }
 
   public boolean isOfAnotherRunThan(Heartbeat other) {

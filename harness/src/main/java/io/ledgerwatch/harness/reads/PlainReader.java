@@ -58,6 +58,9 @@ final class PlainReader implements Reader {
   private final Refills refills;
   private boolean pairing;
 
+  /** One made-up heartbeat bars a pass, so no second one is saved. */
+  private boolean suspectedAHeartbeat;
+
   /** Whether the last read failed or lacked an account, as it does around a restart. */
   private boolean unsure;
 
@@ -173,6 +176,11 @@ final class PlainReader implements Reader {
     } else {
       changes.broken();
     }
+    if (!suspectedAHeartbeat && isMadeUp(shown, since)) {
+      suspectedAHeartbeat = true;
+      String got = Text.of(rows.values(), few.length - 1);
+      suspects.unanswerable(new Row(How.NEVER_HELD, Heartbeat.KEY, rows.version(), got, null));
+    }
     goneBack(rows)
         .filter(question -> since == Lives.Since.FORWARD)
         .ifPresentOrElse(question -> suspects.suspect(question, read.at), () -> newest = shown);
@@ -188,6 +196,23 @@ final class PlainReader implements Reader {
       sweeps.notJudged();
     }
     read.held.forEach(Runnable::run);
+  }
+
+  /**
+   * Every heartbeat of this run has a checksum, even one that a failover dropped. An earlier run's
+   * may have none, but it cannot follow this run's on a copy that only goes forward.
+   */
+  private boolean isMadeUp(Heartbeat shown, Lives.Since since) {
+    boolean followsThisRuns =
+        since == Lives.Since.FORWARD && isOfThisRun(newest) && shown.ordinal() >= newest.ordinal();
+    return !shown.hasChecksum() && (isOfThisRun(shown) || followsThisRuns);
+  }
+
+  private boolean isOfThisRun(Heartbeat heartbeat) {
+    Heartbeat own = ownHeartbeat.get();
+    return !own.equals(Heartbeat.NONE)
+        && !heartbeat.equals(Heartbeat.NONE)
+        && !heartbeat.isOfAnotherRunThan(own);
   }
 
   private Optional<Question> goneBack(Rows rows) {

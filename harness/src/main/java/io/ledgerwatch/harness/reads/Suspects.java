@@ -105,8 +105,13 @@ final class Suspects {
     } else if (!overflowed) {
       // It stands for all that there is no room to ask about.
       overflowed = true;
-      book.raise(copy, new Question.Unanswerable(question.read()));
+      unanswerable(question.read());
     }
+  }
+
+  /** Takes a read that bars a pass, though nothing can prove that the copy did not store it. */
+  void unanswerable(Row read) {
+    book.raise(copy, new Question.Unanswerable(read));
   }
 
   /**

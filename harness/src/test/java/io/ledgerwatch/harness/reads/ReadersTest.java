@@ -191,7 +191,9 @@ class ReadersTest {
         .start("leader")
         .every(
             Duration.ofMillis(250),
-            () -> store.commit(Map.of(Heartbeat.KEY, new Heartbeat(++sequence, 1, 1).bytes())));
+            () ->
+                store.commit(
+                    Map.of(Heartbeat.KEY, new Heartbeat(sequence++, 1, 1).next(0, 1).bytes())));
     run(1000);
   }
 
@@ -1017,9 +1019,6 @@ class ReadersTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a snapshot's heartbeat is held only against the ordinals of earlier ones",
-      failsWith = "the made-up heartbeats")
   void aCopyMayShowNoHeartbeatThatWasNeverSent() {
     startIdle(new CopyState("first", "1", "kept", 0));
     store.garble =
@@ -1028,6 +1027,7 @@ class ReadersTest {
                 ? new Heartbeat(Heartbeat.parse(new String(value, US_ASCII)).ordinal(), 99, 1)
                     .bytes()
                 : value;
+    assertThat(books.values()).flatMap(Suspicions::open).isEmpty();
     run(1000);
     store.garble = (key, value) -> value;
     run(1500);
