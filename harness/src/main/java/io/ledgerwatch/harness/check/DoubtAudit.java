@@ -236,12 +236,15 @@ final class DoubtAudit {
                         end));
   }
 
-  /** Only a history that reaches back to before the read can show that it lacks the balance. */
+  /**
+   * Only a history that reaches back to before the read can prove it wrong. A balance that may be
+   * stale is never proven wrong, and bars a pass unless some history has it.
+   */
   private CompletableFuture<Runnable> readForABalance(Case one, List<Piece> all) {
     long before = one.doubt.since().floor();
     List<Piece> pieces = all.stream().filter(piece -> piece.through() > before).toList();
     if (pieces.isEmpty()
-        || pieces.get(0).after() > before
+        || (pieces.get(0).after() > before && !one.doubt.unprovable())
         || !auditors.layout().listsCommits(one.copy())) {
       return CompletableFuture.completedFuture(() -> clear(one));
     }
@@ -253,7 +256,7 @@ final class DoubtAudit {
             held ->
                 held || !one.doubt.unprovable()
                     ? CompletableFuture.completedFuture(held)
-                    : heldEarlier(one, all, before))
+                    : heldEarlier(one, all, Math.max(before, pieces.get(0).after())))
         .thenApply(held -> held ? () -> clear(one) : () -> one.state = State.WRONG);
   }
 
@@ -365,7 +368,7 @@ final class DoubtAudit {
 
   /**
    * Whether the history has the leg in the commit of its receipt, and no later change up to the end
-   * leaves the balance that was read. Another transfer may have made the same change.
+   * meets or leaves the balance that was read. Another transfer may have made the same change.
    */
   private static boolean neverGoesBack(
       Changes history, long commit, long end, WrongReads.Row read) {
@@ -378,6 +381,9 @@ final class DoubtAudit {
     return leg >= 0
         && IntStream.range(leg, history.size())
             .filter(i -> history.versions().get(i) <= end)
-            .noneMatch(i -> Objects.equals(Text.of(history.after(), i), read.got()));
+            .noneMatch(
+                i ->
+                    Objects.equals(Text.of(history.after(), i), read.got())
+                        || (i > leg && Objects.equals(Text.of(history.before(), i), read.got())));
   }
 }

@@ -75,7 +75,9 @@ final class OrderChecks implements OrderedReads.Listener {
     for (String name : store.copies()) {
       CopyCalls copy = new CopyCalls(store, name);
       if (store.kind(name).atomic() && !copy.hasOwnPast()) {
-        copies.add(new OrderedReads(copy, spec.bank().total(), loop, book, this));
+        copies.add(
+            new OrderedReads(
+                copy, spec.bank().total(), spec.workerNodes().size(), loop, book, this));
       }
     }
     if (!copies.isEmpty()) {

@@ -114,7 +114,13 @@ final class OrderedReads {
   /** The heartbeat before the receipt that was last lacked. */
   private Heartbeat lackedSince = Heartbeat.NONE;
 
-  OrderedReads(CopyCalls copy, long total, Loop loop, SuspicionBook book, Listener listener) {
+  OrderedReads(
+      CopyCalls copy,
+      long total,
+      int workerNodes,
+      Loop loop,
+      SuspicionBook book,
+      Listener listener) {
     this.copy = copy;
     this.total = total;
     this.loop = loop;
@@ -122,7 +128,7 @@ final class OrderedReads {
     suspects = new Suspects(copy.copy(), copy, 1, loop, book, listener::notJudged);
     answeredAt = loop.nanoTime();
     lackedAt = answeredAt - HEALING_NANOS;
-    legs = new StaleLegs(copy, loop, book);
+    legs = new StaleLegs(copy, loop, book, workerNodes);
     lives = new Lives<>(copy, loop, this::take);
   }
 

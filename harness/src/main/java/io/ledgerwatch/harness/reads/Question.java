@@ -8,10 +8,12 @@ import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.reads.Answer.Contradicted;
 import io.ledgerwatch.harness.reads.Answer.ForTheAudit;
 import io.ledgerwatch.harness.reads.Answer.Plain;
 import io.ledgerwatch.harness.reads.Answer.StillWrong;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -135,8 +137,12 @@ public sealed interface Question extends Suspicion.OfARead
     }
   }
 
-  /** A read lacked a leg. Does the copy show that leg if it is asked again at the same position? */
-  record SamePosition(Row read) implements Question {
+  /**
+   * A read lacked a leg. Does the copy show that leg if it is asked again at the same position?
+   *
+   * @param receipt null in the facts that release 0.5.0 saved
+   */
+  record SamePosition(Row read, ReadDoubt.@Nullable Slot receipt) implements Question {
     @Override
     public CompletableFuture<Answer> ask(CopyCalls copy) {
       return copy.read(read.position(), new long[] {read.key()})
@@ -154,19 +160,42 @@ public sealed interface Question extends Suspicion.OfARead
 
     /**
      * The copy stores what was read. Another transfer may have undone the leg, and then the other
-     * members have that balance too.
+     * members have that balance too. If none of them answers, the copy's own past must tell.
      */
     private CompletableFuture<Answer> askTheOthers(CopyCalls copy) {
-      CompletableFuture<Answer> answer = CompletableFuture.completedFuture(Plain.STORED);
-      for (CopyCalls other : copy.othersAtItsPositions()) {
-        answer =
-            answer.thenCompose(
-                soFar ->
-                    soFar.clears()
-                        ? compare(copy, other).exceptionally(away -> Plain.STORED)
-                        : CompletableFuture.completedFuture(soFar));
+      List<CompletableFuture<Optional<Answer>>> asked =
+          copy.othersAtItsPositions().stream()
+              .map(
+                  other ->
+                      compare(copy, other)
+                          .thenApply(Optional::of)
+                          .exceptionally(away -> Optional.empty()))
+              .toList();
+      return Futures.all(asked)
+          .thenApply(
+              all ->
+                  all.stream()
+                      .flatMap(Optional::stream)
+                      .reduce((one, next) -> one.clears() ? next : one))
+          .thenCompose(
+              answer ->
+                  answer
+                      .map(CompletableFuture::completedFuture)
+                      .orElseGet(() -> askAtTheReceipt(copy)));
+    }
+
+    /** A follower may apply several commits at one position, so only a member is asked. */
+    private CompletableFuture<Answer> askAtTheReceipt(CopyCalls copy) {
+      if (receipt == null || copy.store().kind(copy.copy()).downstream()) {
+        return CompletableFuture.completedFuture(Plain.STORED);
       }
-      return answer;
+      return new ReceiptPosition(copy, receipt)
+          .leavesOut(read.key(), read.position())
+          .thenCompose(
+              leftOut ->
+                  leftOut
+                      ? copy.heartbeat().thenApply(now -> differs(copy, Optional.of(now)))
+                      : CompletableFuture.completedFuture(Plain.STORED));
     }
 
     private CompletableFuture<Answer> compare(CopyCalls copy, CopyCalls other) {

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * past is then asked again at that position, and of any other the audit has the history.
  *
  * <p>A balance that is neither the one before the transfer nor the one after is usual too, as later
- * transfers make it. It becomes a suspicion only once it has come and gone in that way.
+ * transfers make it. It becomes a suspicion once it has come and gone in that way. A busy account
+ * never rests for so long, so a sample of such balances goes to the audit whatever follows them.
  */
 final class StaleLegs {
   private static final int MAX_FOLLOWED = 64;
@@ -30,6 +31,12 @@ final class StaleLegs {
   private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private static final long THIRD_KEPT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** All worker nodes together sample a third balance of one copy this often. */
+  private static final long SAMPLE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** A node takes no sample while so many of its suspicions of the copy wait for the audit. */
+  private static final int MAX_OPEN_FOR_A_SAMPLE = 8;
 
   /**
    * What a committed transfer was to do to one account. If the store applies differences, it may
@@ -47,6 +54,7 @@ final class StaleLegs {
     private long position;
     private int reads = 1;
     private boolean healed;
+    private boolean sampled;
     private CopyState state = CopyState.UNKNOWN;
     private @Nullable Suspicion saved;
 
@@ -77,8 +85,12 @@ final class StaleLegs {
   private final Loop loop;
   private final SuspicionBook book;
   private final Deque<Stale> followed = new ArrayDeque<>();
+  private final long ownGapNanos;
+  private long sampleDueAt;
 
-  StaleLegs(CopyCalls copy, Loop loop, SuspicionBook book) {
+  StaleLegs(CopyCalls copy, Loop loop, SuspicionBook book, int workerNodes) {
+    ownGapNanos = SAMPLE_GAP_NANOS * workerNodes;
+    sampleDueAt = loop.nanoTime();
     this.copy = copy;
     this.loop = loop;
     this.book = book;
@@ -87,14 +99,15 @@ final class StaleLegs {
   /** Saves what the leader needs to judge the read, should this node not get to the end. */
   void save(Stale one, Lives<?> lives) {
     one.state = lives.state();
-    if (one.isAThirdBalance()) {
+    one.sampled = one.isAThirdBalance() && takesASample();
+    if (one.isAThirdBalance() && !(one.sampled && one.hasTokens())) {
       return;
     }
     Question question =
         copy.readsThePast()
             ? secondRead(one)
             : new Question.NextHeartbeat(
-                new ReadDoubt(reads(one, How.RECEIPT), one.since, one.since, one.leg.receipt, true),
+                new ReadDoubt(reads(one, one.how()), one.since, one.since, one.leg.receipt, true),
                 one.shown + BalanceChanges.HEARTBEATS_AHEAD);
     if (one.hasTokens()) {
       one.saved = book.raise(copy.copy(), new Question.UnlessRestarted(lives.state(), question));
@@ -103,12 +116,21 @@ final class StaleLegs {
     }
   }
 
+  private boolean takesASample() {
+    if (copy.readsThePast() || loop.nanoTime() - sampleDueAt < 0) {
+      return false;
+    }
+    sampleDueAt = loop.nanoTime() + ownGapNanos;
+    return book.all().open().stream().filter(open -> copy.copy().equals(open.copy())).count()
+        < MAX_OPEN_FOR_A_SAMPLE;
+  }
+
   void follow(Stale one) {
     followed.add(one);
     if (followed.size() > MAX_FOLLOWED) {
       followed.remove(
           followed.stream()
-              .filter(Stale::isAThirdBalance)
+              .filter(other -> other.isAThirdBalance() && !other.sampled)
               .findFirst()
               .orElseGet(followed::element));
     }
@@ -141,7 +163,7 @@ final class StaleLegs {
         one.lastAt = at;
         one.position = rows.version();
         one.shown = shown.ordinal();
-      } else if (balance != one.leg.after) {
+      } else if (balance != one.leg.after && !one.sampled) {
         followed.remove(one);
         clear(one);
       } else if (shown.ordinal() < one.shown + BalanceChanges.HEARTBEATS_AHEAD) {
@@ -155,7 +177,7 @@ final class StaleLegs {
   /** Whether an account may yet be doubted that was first seen stale, or last, after this time. */
   boolean followsSince(long time) {
     return followed.stream()
-        .filter(one -> one.healed || !one.isAThirdBalance())
+        .filter(one -> one.healed || one.sampled || !one.isAThirdBalance())
         .anyMatch(one -> (one.healed ? one.lastAt : one.firstAt) - time > 0);
   }
 
@@ -201,7 +223,7 @@ final class StaleLegs {
   }
 
   private Question secondRead(Stale one) {
-    return new Question.SamePosition(reads(one, How.SECOND_READ).rows().get(0));
+    return new Question.SamePosition(reads(one, How.SECOND_READ).rows().get(0), one.leg.receipt);
   }
 
   private WrongReads reads(Stale one, How how) {

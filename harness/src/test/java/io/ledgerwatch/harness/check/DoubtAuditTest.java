@@ -104,6 +104,13 @@ class DoubtAuditTest {
   }
 
   @Test
+  void soItIsBesideAHeartbeatThatIsOlderThanTheAuditsHistory() {
+    shown = new Heartbeat(1, 1, 1);
+
+    aBalanceThatMayBeStaleIsLookedForInAllHistoryThatTheCopyHas();
+  }
+
+  @Test
   @KnownIssue(
       value = "nobody keeps an account's balances from before the store's history",
       failsWith = "a balance from a cache")

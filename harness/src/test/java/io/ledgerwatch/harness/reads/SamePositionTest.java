@@ -1,18 +1,20 @@
 package io.ledgerwatch.harness.reads;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.World;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -20,12 +22,14 @@ import org.junit.jupiter.api.Test;
  */
 class SamePositionTest {
   private static final long ACCOUNT = 7;
+  private static final long SLOT = Streams.slotKey(Streams.id(0, 1), 0, 8);
 
   private final World world = new World(1);
   private final MisreadStore store = new MisreadStore(world, new Bank(1, 100, 10_000, 0, 5));
   private final CopyCalls replica =
       new CopyCalls(store.connect(world.start("worker")), "replica-1");
-  private long position = store.commit(Map.of(ACCOUNT, Decimal.bytes(95)));
+  private long position =
+      store.commit(Map.of(ACCOUNT, Decimal.bytes(95), SLOT, "0 7 1 5".getBytes(US_ASCII)));
 
   @Test
   void thatIsRightIfAnotherTransferPutTheBalanceBack() {
@@ -45,15 +49,20 @@ class SamePositionTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "with no other member at that position, the row is left to the audit",
-      failsWith = "the wrong row is forgotten")
   void soItDoesWhereMembersHaveTheirOwnPositions() {
     store.promises.remove(Promise.SAME_POSITIONS);
     leaveTheLegOut();
     beat();
 
     assertThat(answer().clears()).as("the wrong row is forgotten").isFalse();
+  }
+
+  @Test
+  void thereTooAnotherTransferMayHavePutTheBalanceBack() {
+    store.promises.remove(Promise.SAME_POSITIONS);
+    IntStream.range(0, 5).forEach(i -> beat());
+
+    thatIsRightIfAnotherTransferPutTheBalanceBack();
   }
 
   private void leaveTheLegOut() {
@@ -66,7 +75,9 @@ class SamePositionTest {
 
   private Answer answer() {
     CompletableFuture<Answer> answer =
-        new Question.SamePosition(new Row(How.SECOND_READ, ACCOUNT, position, "100", "95"))
+        new Question.SamePosition(
+                new Row(How.SECOND_READ, ACCOUNT, position, "100", "95"),
+                new ReadDoubt.Slot(SLOT, 1))
             .ask(replica);
     world.runUntil(answer::isDone, Duration.ofSeconds(1));
     return answer.join();

@@ -18,7 +18,6 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.sim.store.Mode;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -70,9 +69,6 @@ class MadeUpReadsSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a snapshot's balance is doubted only if its account then rests",
-      failsWith = "found \\[].*PASS")
   void alsoIfEveryAccountKeepsChanging() {
     Schedules.requireStillHold(
         seed -> new Lying(seed, Told.IN_A_REPLICAS_SNAPSHOTS, MadeUpReadsSimulationTest::tooHigh),
