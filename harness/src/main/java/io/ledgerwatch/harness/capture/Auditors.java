@@ -71,6 +71,7 @@ public final class Auditors {
   private final Set<String> met = new HashSet<>();
   private Map<String, Long> verified = Map.of();
   private int snapshotsRunning;
+  private Function<Piece, Integer> areas = piece -> 0;
 
   public Auditors(Loop loop, Network network, Layout layout, Cells cells, AuditorRoom room) {
     this.room = room;
@@ -175,15 +176,24 @@ public final class Auditors {
         .thenApply(Dispatcher.Answer::body);
   }
 
+  /** From now on, no call tallies the history of two areas together. */
+  public void tallyApart(Function<Piece, Integer> areas) {
+    this.areas = areas;
+  }
+
   /** The calls in which one reading's pieces are to be tallied. */
   public List<PieceSet> sets(List<Piece> pieces) {
     if (pieces.isEmpty()) {
       return List.of();
     }
     int copy = layout.copies().indexOf(pieces.get(0).copy());
-    return layout.isSpread(pieces.get(0))
-        ? PieceSet.spread(pieces, copy, scansOfACopy(readers().size()))
-        : PieceSet.of(pieces, cells, copy, layout.copies().size());
+    List<PieceSet> sets =
+        layout.isSpread(pieces.get(0))
+            ? PieceSet.spread(pieces, copy, scansOfACopy(readers().size()))
+            : PieceSet.of(pieces, cells, copy, layout.copies().size());
+    return pieces.get(0).snapshot()
+        ? sets
+        : sets.stream().flatMap(set -> set.groupedBy(areas).stream()).toList();
   }
 
   /** How many snapshots of one copy some readers have open for a spread reading. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -74,6 +75,16 @@ public record PieceSet(List<Piece> pieces, int cell, int turn) {
   /** The same work, with a call for each piece. */
   public List<PieceSet> apart() {
     return pieces.stream().map(piece -> new PieceSet(List.of(piece), cell, turn)).toList();
+  }
+
+  /** The same work, with a call for each group of pieces. */
+  List<PieceSet> groupedBy(Function<Piece, Integer> group) {
+    return pieces.stream()
+        .collect(Collectors.groupingBy(group, TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(its -> new PieceSet(its, cell, turn))
+        .toList();
   }
 
   public Piece first() {

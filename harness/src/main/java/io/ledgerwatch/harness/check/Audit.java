@@ -17,6 +17,7 @@ import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.SlotTotals;
+import io.ledgerwatch.harness.reads.AreaNumbers;
 import io.ledgerwatch.harness.reads.BalanceChange;
 import io.ledgerwatch.harness.reads.FirstLists;
 import io.ledgerwatch.harness.reads.JudgedChanges;
@@ -108,7 +109,9 @@ public final class Audit {
             keeper.facts().part(LastBalances.NONE),
             copy -> layout.kind(copy).downstream(),
             found -> FencedTransfers.find(scope, log, spec.bank(), found));
-    lists = new ListAudit(layout);
+    AreaNumbers areas = new AreaNumbers(spec, store);
+    auditors.tallyApart(areas::of);
+    lists = new ListAudit(layout, areas);
     doubts = new DoubtAudit(scope, auditors, windows, keeper);
     paths = new PathAudit(scope, store, keeper);
     PartAudit parts = new PartAudit(windows, this::advance);

@@ -188,6 +188,7 @@ public final class CopyReader {
     private final List<Hole> missing;
     private final List<Piece> pieces;
     private final Queue<PieceSet> unread;
+    private final List<TalliedRead> calls = new ArrayList<>();
     private PieceTally total = PieceTally.ZERO;
     private int tallied;
 
@@ -229,7 +230,9 @@ public final class CopyReader {
               yes ->
                   single ? searchingIfGone(set.first(), auditors.tally(set)) : auditors.tally(set)),
           tally -> {
-            parts.accept(new TalliedRead(set.pieces(), tally));
+            TalliedRead call = new TalliedRead(set.pieces(), tally);
+            calls.add(call);
+            parts.accept(call);
             total = total.plus(tally);
             tallied += set.pieces().size();
             scanned += whole.snapshot() ? set.pieces().size() : 0;
@@ -267,7 +270,7 @@ public final class CopyReader {
 
     private void finishIfRead() {
       if (tallied == pieces.size()) {
-        finish(new TalliedRead(pieces, total, missing));
+        finish(new TalliedRead(pieces, total, missing, calls));
       }
     }
 

@@ -2,12 +2,14 @@ package io.ledgerwatch.harness.check;
 
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.harness.reads.AreaNumbers;
 import io.ledgerwatch.harness.reads.FirstLists;
 import io.ledgerwatch.harness.reads.FirstLists.Listing;
 import io.ledgerwatch.harness.reads.ListedSums;
 import io.ledgerwatch.harness.reads.Suspicions;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,14 +17,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Holds the history that the audit has found sound against what readers were first given of it.
  * Where a copy was replaced before the audit read it, another copy's history between the same
- * heartbeats stands in. The audit tallies only whole copies, so the list of one area is also held
- * against another member's, in case the copy's other areas went unlisted.
+ * heartbeats stands in. The list of one area is also judged by itself, in case the copy's other
+ * areas went unlisted.
  */
 final class ListAudit {
   /** A late list may begin many windows before it ends. */
@@ -32,19 +36,27 @@ final class ListAudit {
 
   private record OfAnArea(int part, Heartbeat start, Heartbeat end) {}
 
+  private record AreaOfACopy(String copy, int part) {}
+
   private final Layout layout;
+  private final AreaNumbers areas;
 
   /** For each copy, its windows that have no gap, by the position at which they end. */
   private final Map<String, Map<Long, Audited>> audited = new TreeMap<>();
 
-  ListAudit(Layout layout) {
+  /** The same for each area. */
+  private final Map<AreaOfACopy, Map<Long, Audited>> auditedAreas = new HashMap<>();
+
+  ListAudit(Layout layout, AreaNumbers areas) {
+    this.areas = areas;
     this.layout = layout;
   }
 
   /** A suspicion for each copy whose past has changed, up to a window that is to be verified. */
   List<Suspicions> changedPasts(Windows windows, Window end, FirstLists first) {
     long oldest = windows.verified().ordinal() - WINDOWS_KEPT;
-    audited.values().forEach(its -> its.values().removeIf(one -> one.end.ordinal() < oldest));
+    Stream.concat(audited.values().stream(), auditedAreas.values().stream())
+        .forEach(its -> its.values().removeIf(one -> one.end.ordinal() < oldest));
     Map<String, Window> starts = new HashMap<>();
     for (Window window : windows.unverified()) {
       for (String copy : window.ordinal() <= end.ordinal() ? window.readOn() : Set.<String>of()) {
@@ -59,6 +71,14 @@ final class ListAudit {
                   through,
                   new Audited(
                       after, start.heartbeat, window.heartbeat, ListedSums.of(read.total(), true)));
+          sumsByArea(read)
+              .forEach(
+                  (part, sums) ->
+                      auditedAreas
+                          .computeIfAbsent(new AreaOfACopy(copy, part), none -> new HashMap<>())
+                          .put(
+                              through,
+                              new Audited(after, start.heartbeat, window.heartbeat, sums)));
         }
       }
     }
@@ -67,11 +87,64 @@ final class ListAudit {
             .sorted()
             .flatMap(
                 copy ->
-                    firstChanged(audited.getOrDefault(copy, Map.of()), first.ofWhole(copy))
+                    firstChanged(
+                        audited.getOrDefault(copy, Map.of()),
+                        first.ofWhole(copy),
+                        this::contradictsTheWhole)
                         .stream())
             .map(ListAudit::suspicion)
             .toList();
-    return ofWholeCopies.isEmpty() ? differingAreas(first).stream().toList() : ofWholeCopies;
+    return ofWholeCopies.isEmpty()
+        ? differingAreas(first).or(() -> changedArea(first)).stream().toList()
+        : ofWholeCopies;
+  }
+
+  private Map<Integer, ListedSums> sumsByArea(TalliedRead read) {
+    return read.calls().stream()
+        .collect(
+            Collectors.toMap(
+                call -> areas.of(call.pieces().get(0)),
+                call -> ListedSums.of(call.total(), true),
+                ListedSums::plus));
+  }
+
+  /** Holds the lists of each area against what the audit found in that area of the same copy. */
+  private Optional<Suspicions> changedArea(FirstLists first) {
+    Map<AreaOfACopy, List<Listing>> listed =
+        first.stretches().stream()
+            .filter(one -> one.stretch().parts() > 1)
+            .collect(
+                Collectors.groupingBy(
+                    one -> new AreaOfACopy(one.stretch().copy(), one.part()),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    return listed.entrySet().stream()
+        .flatMap(
+            area ->
+                firstChanged(
+                    auditedAreas.getOrDefault(area.getKey(), Map.of()),
+                    area.getValue(),
+                    this::contradictsItsArea)
+                    .stream())
+        .findFirst()
+        .map(ListAudit::suspicion);
+  }
+
+  private boolean contradictsTheWhole(Map<Long, Audited> windows, Listing one) {
+    return ofItsOwn(windows, one.stretch())
+        .or(() -> ofAnyCopy(one))
+        .filter(one.sums()::contradict)
+        .isPresent();
+  }
+
+  /**
+   * An area may rightly hold one leg of a transfer, so its sums need not be those of whole ones.
+   */
+  private boolean contradictsItsArea(Map<Long, Audited> windows, Listing one) {
+    boolean member = !layout.kind(one.stretch().copy()).downstream();
+    return ofItsOwn(windows, one.stretch())
+        .filter(sound -> one.sums().differFrom(sound, member))
+        .isPresent();
   }
 
   /** Between two heartbeats that the audit has passed, every member has the same commits. */
@@ -96,8 +169,10 @@ final class ListAudit {
     return Optional.empty();
   }
 
-  private Optional<FirstLists.Stretch> firstChanged(
-      Map<Long, Audited> windows, List<Listing> listed) {
+  private static Optional<FirstLists.Stretch> firstChanged(
+      Map<Long, Audited> windows,
+      List<Listing> listed,
+      BiPredicate<Map<Long, Audited>, Listing> contradicts) {
     // The audit ends no window at a heartbeat that was not acknowledged, so one may span several.
     Set<Listing> begun = new LinkedHashSet<>();
     for (Listing next : listed) {
@@ -105,10 +180,7 @@ final class ListAudit {
           begun.stream().filter(one -> one.isContinuedBy(next)).map(one -> one.and(next));
       for (Listing one : Stream.concat(Stream.of(next), longer).toList()) {
         FirstLists.Stretch stretch = one.stretch();
-        if (ofItsOwn(windows, stretch)
-            .or(() -> ofAnyCopy(one))
-            .filter(one.sums()::contradict)
-            .isPresent()) {
+        if (contradicts.test(windows, one)) {
           return Optional.of(stretch);
         }
         if (endsWithinAWindow(windows, stretch)) {

@@ -9,9 +9,15 @@ import java.util.stream.Stream;
  * One copy's history since its last heartbeat, or its snapshot, tallied.
  *
  * @param pieces what the copy served, which is not all if there are {@code holes}
+ * @param calls what each call tallied of it; none if that is not known
  */
-public record TalliedRead(List<Piece> pieces, PieceTally total, List<Hole> holes) {
+public record TalliedRead(
+    List<Piece> pieces, PieceTally total, List<Hole> holes, List<TalliedRead> calls) {
   static final TalliedRead GAP = new TalliedRead(List.of(), PieceTally.ZERO);
+
+  public TalliedRead(List<Piece> pieces, PieceTally total, List<Hole> holes) {
+    this(pieces, total, holes, List.of());
+  }
 
   TalliedRead(List<Piece> pieces, PieceTally total) {
     this(pieces, total, List.of());
@@ -32,6 +38,10 @@ public record TalliedRead(List<Piece> pieces, PieceTally total, List<Hole> holes
         ? GAP
         : new TalliedRead(
             Stream.concat(pieces.stream(), later.pieces.stream()).toList(),
-            total.plus(later.total));
+            total.plus(later.total),
+            List.of(),
+            calls.isEmpty() || later.calls.isEmpty()
+                ? List.of()
+                : Stream.concat(calls.stream(), later.calls.stream()).toList());
   }
 }

@@ -10,7 +10,6 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.store.Mode;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -64,9 +63,6 @@ class MendedPastSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "the audit has no tally of one area, so only another member's list can judge it",
-      failsWith = "the past has changed.*PASS")
   void norIfTheOtherCopiesDidToo() {
     Schedules.requireAllHold(1, seed -> new MendedPast(seed, false, Setup.ONE_READER_OF_ALL));
   }
