@@ -18,6 +18,7 @@ import io.ledgerwatch.harness.reads.Suspicions;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,9 @@ import java.util.stream.IntStream;
 final class DoubtAudit {
   /** History stays for so many verified windows, for doubts that are still on their way. */
   private static final int KEPT_WINDOWS = 16;
+
+  /** An open suspicion keeps that history for at most so many more windows. */
+  private static final int LONGEST_WAIT_IN_WINDOWS = 48;
 
   /** A snapshot holds nothing beyond the next heartbeat but one. */
   private static final int HEARTBEATS_AHEAD = 2;
@@ -109,6 +113,7 @@ final class DoubtAudit {
   private final FactKeeper keeper;
   private final NavigableMap<Long, Window> kept = new TreeMap<>();
   private final Map<Suspicion, Case> cases = new LinkedHashMap<>();
+  private final Map<String, Long> verifiedWhenHeard = new HashMap<>();
 
   DoubtAudit(Loop loop, Auditors auditors, Windows windows, FactKeeper keeper) {
     this.loop = loop;
@@ -120,9 +125,25 @@ final class DoubtAudit {
 
   void marked(Window window) {
     kept.put(window.ordinal(), window);
-    while (kept.headMap(windows.verified().ordinal()).size() > KEPT_WINDOWS) {
+    long awaited = awaitedWindow();
+    while (kept.headMap(awaited).size() > KEPT_WINDOWS) {
       kept.pollFirstEntry();
     }
+  }
+
+  /**
+   * The verified window, or the one that was verified when a worker's read came under a suspicion
+   * that is still open. That read may be stale, so the oldest history may be what clears it.
+   */
+  private long awaitedWindow() {
+    long verified = windows.verified().ordinal();
+    List<String> open =
+        known().open().stream().filter(one -> one.copy() == null).map(Suspicion::name).toList();
+    verifiedWhenHeard.keySet().retainAll(Set.copyOf(open));
+    open.forEach(name -> verifiedWhenHeard.putIfAbsent(name, verified));
+    return verifiedWhenHeard.values().stream()
+        .filter(then -> then >= verified - LONGEST_WAIT_IN_WINDOWS)
+        .reduce(verified, Math::min);
   }
 
   /** The position above which a copy's history is still needed. */
