@@ -183,6 +183,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 - [Are the changed tests still strict?](review-of-changed-tests.md)
 - [A read that looks wrong is a saved suspicion](suspicions.md)
 - [A campaign draws ingredients](ingredients.md)
+- [Answers in hand](answers-in-hand.md)
 - [What a run owes](what-a-run-owes.md)
 
 ## Bugs

@@ -1,0 +1,28 @@
+# Answers in hand
+
+## The problem
+
+Five false passes had one cause. A reader had been given a wrong answer, and the harness dropped that answer because its usual way to judge it was missing. Four had a test that was expected to fail; the fifth was found by reading `DoubtAudit`.
+
+## What was chosen
+
+| the answer | why it was dropped | what judges it now |
+|---|---|---|
+| A balance beside a receipt that is neither the one before the transfer nor the one after | The account had to rest for two heartbeats. | Five such balances a second for each copy go to the audit, whatever follows them. A node takes none while eight of its suspicions of that copy are open. |
+| A balance that may be stale, beside a very old heartbeat | The audit's own history did not reach back so far. | The copy's history is searched too. If no history has the balance, the run cannot pass. |
+| A heartbeat that nobody wrote | It looked like one that a failover dropped. | Twelve bits of each nonce are a checksum of the rest. |
+| A stored transfer that lacks a leg, on a store with no history | No other member could be read at that position. | Old reads find the position of the receipt. The account must change there. |
+| The first list of one area | The audit tallied only whole copies. | No call of the audit tallies two areas together, so each area has its own sums. |
+
+## Options that were not built
+
+- **Asking the audit about every third balance.** On a busy account nearly every read has one, and each suspicion is written to disk.
+- **A longer checksum.** The nonce has 40 bits of its own. With 12 for the checksum, 28 still tell two leaders' heartbeats of one ordinal apart, and one made-up value in 4,096 passes. A copy that lies for longer than one heartbeat must be lucky each time.
+- **Reporting a made-up heartbeat as a wrong read.** The row may have been damaged on the leader and copied faithfully, and the next heartbeat overwrites it. So it only bars a pass.
+- **Tallying an area again only when its list has no match.** That saves calls, but the second tally comes after the window is verified, and the close would have to wait for it. Separate calls need no waiting. They cost at most one more call for each border between areas, and nothing on stores of up to four shards. That cost has not been measured on real machines.
+
+The comparison of two members' lists of one area stays. It still judges a copy that was replaced before the audit read it.
+
+## What went wrong on the way
+
+Once a missing history no longer cleared a doubt, a sound run of `StaleBalancesSimulationTest` became inconclusive. The audit had dropped the history that would have cleared the read while the suspicion waited for its answer. An open suspicion of a worker's read now keeps that history for up to 48 more windows. Of ten seeds of that test, in which the store keeps little history and a worker's call takes 2.5 s, one is still inconclusive; all ten passed before, some only because the doubt was dropped.
