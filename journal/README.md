@@ -185,6 +185,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 - [A campaign draws ingredients](ingredients.md)
 - [Answers in hand](answers-in-hand.md)
 - [What a run owes](what-a-run-owes.md)
+- [A history made of ordinary rows](history-from-rows.md)
 
 ## Bugs
 
