@@ -315,6 +315,15 @@ record Event(
             || !Collections.disjoint(errors(account), later.errors(account)));
   }
 
+  /** Whether each wrong account is off by just what one of its transfers should have moved. */
+  boolean isShortOfLegs() {
+    return wrongAccounts().stream()
+        .allMatch(
+            account ->
+                anomaly().transfers().stream()
+                    .anyMatch(transfer -> errors(account).contains(-transfer.move(account))));
+  }
+
   /** Whether some account has the same wrong value in both. */
   boolean hasValueOf(Event later) {
     return later.wrongAccounts().stream()

@@ -94,8 +94,16 @@ enum Relation {
                   .map(Exhibit.Change::key)
                   .filter(later.wrongAccounts()::contains)
                   .allMatch(key -> group.any(earlier -> earlier.wrongAccounts().contains(key)));
+      // A missing leg looks like a wrong amount if another commit at its position wrote that row.
+      boolean tornBefore =
+          cause.is(Kind.WRONG_AMOUNT)
+              && later.is(Kind.MISSING_LEG)
+              && cause.copies().equals(later.copies())
+              && holdsSeveralTransfers(cause)
+              && cause.isShortOfLegs();
       return repeats(cause, later)
           || tornAgain
+          || tornBefore
           || (later.is(Kind.MISPLACED_COMMIT)
               && cause.showsASwap(group.setting)
               && cause.copies().equals(later.copies()));
