@@ -113,7 +113,8 @@ public record CampaignPage(
 
   /**
    * Runs that failed alike, each under the ingredient that goes best with their failure: it is in
-   * many of them, and in few other runs. Those that had no ingredient come under the empty name.
+   * many of them, and in few other runs. One run points at no ingredient, so those that share none
+   * come under the empty name.
    */
   public Map<String, List<RunResult>> byIngredient(List<RunResult> failed) {
     Map<String, List<RunResult>> groups = new LinkedHashMap<>();
@@ -121,7 +122,7 @@ public record CampaignPage(
     while (!left.isEmpty()) {
       String best =
           ingredients.stream()
-              .filter(name -> left.stream().anyMatch(run -> run.ran(name)))
+              .filter(name -> left.stream().filter(run -> run.ran(name)).count() > 1)
               .max(
                   Comparator.comparingDouble(
                       name ->

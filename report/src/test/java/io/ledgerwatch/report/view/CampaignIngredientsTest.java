@@ -14,7 +14,7 @@ class CampaignIngredientsTest {
       List.of(
           run(1, Verdict.FAIL, Map.of("common", 1L, "merge", 900L)),
           run(2, Verdict.FAIL, Map.of("common", 1L, "merge", 800L, "broken", 0L)),
-          run(3, Verdict.FAIL, Map.of()),
+          run(3, Verdict.FAIL, Map.of("rare", 1L)),
           run(4, Verdict.PASS, Map.of("common", 1L)),
           run(5, Verdict.PASS, Map.of("common", 1L)));
   private static final CampaignPage PAGE =
@@ -23,7 +23,7 @@ class CampaignIngredientsTest {
           RUNS,
           List.of(),
           List.of(),
-          List.of("broken", "common", "merge", "undrawn"),
+          List.of("broken", "common", "merge", "rare", "undrawn"),
           List.of(),
           Set.of(),
           "");
