@@ -11,7 +11,8 @@ import java.util.function.BinaryOperator;
  * How far each member's history was seen to agree with another copy's. A new leader reads all that
  * is unverified again, but a member that has gone back since no longer shows it.
  *
- * @param lives for the members' latest lives, the last heartbeat's ordinal when each was first seen
+ * @param lives for the members' latest life and tail tokens, a heartbeat's ordinal from when each
+ *     was first seen
  */
 public record Shown(Map<String, Through> members, Map<String, Long> lives) implements Part<Shown> {
   public static final Shown NONE = new Shown(Map.of(), Map.of());

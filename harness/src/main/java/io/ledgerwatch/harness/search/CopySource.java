@@ -140,10 +140,12 @@ record CopySource(
     keeper.owe("whole history of " + copy, new Reason(ReasonCode.HISTORY_LOST, sentence));
   }
 
+  CompletableFuture<Optional<CopyState>> state(String copy) {
+    return auditors.patience().within(audit.scope(), QUICK, store.state(copy));
+  }
+
   CompletableFuture<Optional<String>> life(String copy) {
-    return auditors
-        .patience()
-        .within(audit.scope(), QUICK, store.state(copy).thenApply(CopyState::life));
+    return state(copy).thenApply(state -> state.map(CopyState::life));
   }
 
   CompletableFuture<Optional<Values>> row(String copy, long key) {

@@ -122,7 +122,7 @@ final class LapseExaminer {
     Map<String, Shown.Through> now = new TreeMap<>();
     source.writers().forEach(copy -> now.put(copy, shownHere(copy)));
     if (!now.equals(noted.members())) {
-      noted = new Shown(now, Map.of());
+      noted = new Shown(now, uptimes.tails());
       keeper.learn(Facts.of(noted));
     }
   }
@@ -410,6 +410,24 @@ final class LapseExaminer {
         Order order,
         Optional<Unverified> log,
         Optional<Long> weight) {
+      CompletableFuture<Boolean> byTokens =
+          isSpared(copy)
+              ? uptimes.isAloneInLosingItsTail(copy, had(copy).heartbeat())
+              : completedFuture(false);
+      return byTokens.thenCompose(alone -> judge(copy, own, all, order, log, weight, alone));
+    }
+
+    /**
+     * @param aloneLostItsTail whether the members' tokens say that only this one can have gone back
+     */
+    private CompletableFuture<Optional<Exhibit.Lapse>> judge(
+        String copy,
+        Present own,
+        Map<String, Present> all,
+        Order order,
+        Optional<Unverified> log,
+        Optional<Long> weight,
+        boolean aloneLostItsTail) {
       Found found = order.found();
       // With no positions to order them by, only a verified one is known to have been shown.
       Transfer lacked =
@@ -436,7 +454,7 @@ final class LapseExaminer {
               .filter(one -> !mostHold(one, all))
               .toList();
       // One that keeps what the others have lost took it before all that it lacks.
-      boolean lackedFirst = allFollow(itsOwn, found.totals().first());
+      boolean lackedFirst = aloneLostItsTail || allFollow(itsOwn, found.totals().first());
       if (!seen
           && (found.position() == 0
               || !mostHold(lacked, all)
@@ -450,7 +468,7 @@ final class LapseExaminer {
       // A new leader does not know what came after a heartbeat, but positions order what most hold.
       boolean byPositions = due.known().fork() == null || (!seen && lackedFirst);
       long after = seen ? had.position() : found.position();
-      boolean wentBackFromMost = wentBackAlone && mostHold(lacked, all);
+      boolean wentBackFromMost = (wentBackAlone || aloneLostItsTail) && mostHold(lacked, all);
       Transfer later =
           log.stream()
               .flatMap(one -> one.committedOn(own))

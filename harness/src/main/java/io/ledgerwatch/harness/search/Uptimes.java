@@ -4,18 +4,20 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Shown;
-import java.time.Duration;
+import io.ledgerwatch.harness.facts.Tails;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
- * Since which heartbeat each member has run without a restart. It is kept only on a store with no
- * history, where nothing else tells a member that was restored from one that answers wrongly.
+ * Since which heartbeat each member has had its tokens. Lives are kept only on a store with no
+ * history, where nothing else tells a member that was restored from one that answers wrongly. Tails
+ * are kept on every store, because they tell which side of a split can have lost commits.
  */
 final class Uptimes {
-  private static final Duration LIMIT = Duration.ofSeconds(2);
-
   private final CopySource source;
   private final Looks looks;
   private final boolean kept;
@@ -41,12 +43,50 @@ final class Uptimes {
         : CompletableFuture.completedFuture(false);
   }
 
+  /** The members' latest known tails, each with a heartbeat by which its member had it. */
+  Map<String, Long> tails() {
+    Tails known = source.keeper().facts().part(Tails.NONE);
+    // No transfer is made before a heartbeat has a floor.
+    long since = known.since().floor() == 0 ? 0 : known.since().ordinal();
+    return known.tokens().entrySet().stream()
+        .filter(tail -> !tail.getValue().isEmpty())
+        .collect(Collectors.toMap(tail -> tailKey(tail.getKey(), tail.getValue()), tail -> since));
+  }
+
+  /**
+   * Whether this member is the only one that can have lost commits since a heartbeat. A failover
+   * changes the tails of the other members too, so the answer is then false.
+   */
+  CompletableFuture<Boolean> isAloneInLosingItsTail(String copy, Heartbeat since) {
+    return source
+        .ofEachWriter(source::state)
+        .thenApplyAsync(
+            states -> {
+              Map<String, Long> seen = source.keeper().facts().part(Shown.NONE).lives();
+              Predicate<String> keptItsTail =
+                  member ->
+                      Optional.ofNullable(states.get(member))
+                          .map(state -> seen.get(tailKey(member, state.tail())))
+                          .filter(ordinal -> ordinal <= since.ordinal())
+                          .isPresent();
+              boolean tells = states.containsKey(copy) && !states.get(copy).tail().isEmpty();
+              return tells
+                  && source.writers().stream()
+                      .filter(keptItsTail.negate())
+                      .toList()
+                      .equals(List.of(copy));
+            },
+            source.audit().scope());
+  }
+
+  private static String tailKey(String member, String tail) {
+    return "tail of " + member + " " + tail;
+  }
+
   /** The last heartbeat's ordinal when a member's life was first seen; 0 if it tells of none. */
   private CompletableFuture<Optional<Long>> ask(String copy) {
     return source
-        .auditors()
-        .patience()
-        .within(source.audit().scope(), LIMIT, source.store().state(copy))
+        .state(copy)
         .thenApply(
             state ->
                 state

@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.harness.sim.LapseSchedule.Sequel;
 import io.ledgerwatch.harness.sim.OmittedWriteSchedule.Mishap;
 import io.ledgerwatch.harness.sim.store.Mode;
@@ -69,12 +70,24 @@ class SoundCopiesSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "the order in which a stream drew its transfers is taken for that of their commits",
-      failsWith = "not one entry on replica-2(?s:.*)lost-history-\\d+-primary-replica-1")
   void norIfItThenTakesATransferThatTheLostOnesHadOvertaken() {
     Schedules.requireStillHold(
         seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS).withATransferOvertaken(),
+        5,
+        35);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "where tokens do not tell which side went back, the order of transfers decides",
+      failsWith = "not one entry on replica-2(?s:.*)lost-history-\\d+-primary-replica-1")
+  void norIfTheStoreHasNoTokensToShowWhoRestarted() {
+    Schedules.requireStillHold(
+        seed -> {
+          LapseSchedule run = new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS);
+          run.cluster.telling = state -> CopyState.UNKNOWN;
+          return run.withATransferOvertaken();
+        },
         5,
         35);
   }
