@@ -10,6 +10,8 @@ import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.judge.Text;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -99,6 +101,21 @@ public record Present(
     Map<Long, long[]> rings = new HashMap<>();
     reached.forEach((key, sequence) -> Streams.putInRing(rings, key, sequence, slots));
     return rings;
+  }
+
+  /**
+   * The same, but with the slots as they were earlier.
+   *
+   * @param since every change of the slots from then to this snapshot or beyond, in order
+   */
+  public Present withSlotsBefore(List<Exhibit.Change> since) {
+    Map<Long, Long> then = new HashMap<>();
+    since.forEach(
+        change ->
+            then.putIfAbsent(
+                change.key(), Receipt.reached(Text.receipt(change.key(), change.before()))));
+    reached.forEach(then::putIfAbsent);
+    return new Present(heartbeat, position, then, accounts);
   }
 
   /** Whether some slot of another snapshot has got further. */

@@ -361,6 +361,11 @@ public sealed interface Exhibit {
   enum Source {
     /** A snapshot that passed its checks. */
     CHECKED,
+    /**
+     * A sound copy's snapshot after a gap in this copy's history. Its position is the last one at
+     * which this copy's row can be taken as right, and its value is the right one after the gap.
+     */
+    ACROSS_A_GAP,
     /** A snapshot of a bank that is not open yet. */
     OPENING,
     /** Any other snapshot, or a point read. */

@@ -97,7 +97,9 @@ final class RowRule {
     String remark =
         confirming.isEmpty() ? "" : "Whether the stored row is wrong too is not known yet.";
     // A copy may never have made the changes that it borrows, so only a check shows it right.
-    long after = borrowed ? all.get(0).position() : wrong.position() - 1;
+    // After a gap, a later commit may have written over a row that was stored wrong in the gap.
+    boolean unwatched = borrowed || all.get(rightAt).source() == Source.ACROSS_A_GAP;
+    long after = unwatched ? all.get(0).position() : wrong.position() - 1;
     return Anomaly.between(
         Kind.WRONG_READ,
         row.copy(),

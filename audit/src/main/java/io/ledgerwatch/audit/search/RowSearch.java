@@ -127,7 +127,8 @@ public final class RowSearch {
       next += 2;
     }
     int end = Math.min(seen.size(), next + 2);
-    if (!judge.setting().borrowers().contains(copy) || first.source() != Source.CHECKED) {
+    boolean isACheck = first.source() == Source.CHECKED || first.source() == Source.ACROSS_A_GAP;
+    if (!judge.setting().borrowers().contains(copy) || !isACheck) {
       return List.copyOf(seen.subList(Math.max(0, next - 2), end));
     }
     // Borrowed changes do not show that the copy was right, so the last check of it stays.

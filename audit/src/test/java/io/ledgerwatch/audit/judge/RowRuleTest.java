@@ -73,6 +73,18 @@ class RowRuleTest {
   }
 
   @Test
+  void aRowThatIsWrongAfterAGapHasBoundsFromBeforeTheGapEvenIfItIsRightLater() {
+    Observation sound = new Observation(Source.ACROSS_A_GAP, "a", 10, true, "100");
+    Observation wrong = seen(Source.READ, 25, "7");
+
+    assertThat(ruling(row(sound, wrong))).isEqualTo("WRONG_READ [b] UNPROVEN - (10,25]");
+    assertThat(ruling(row(sound, wrong, seen(Source.LATER_READ, 40, "100"))))
+        .isEqualTo("WRONG_READ [b] UNPROVEN - (10,25]");
+    assertThat(ruling(row(sound, seen(Source.BEFORE, 29, "7"), seen(Source.AFTER, 30, "2"))))
+        .isEqualTo("DAMAGED_ROW [b] UNPROVEN - (10,29]");
+  }
+
+  @Test
   void theValueFromBeforeACommitUndoesThatCommit() {
     Observation back = seen(Source.BEFORE, 29, "100");
     Observation nearby = new Observation(Source.AFTER, "b", 20, false, "95");

@@ -17,11 +17,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Explains a wrong row on a copy that has a gap in its history, from a sound copy's history of the
- * same stretch. The row may have gone wrong anywhere in the gap, and if it holds what it held
- * before its last commit, the copy came back without that commit.
+ * same stretch. The row may have gone wrong anywhere in the gap, so it gets bounds and no commit:
+ * even if it lacks just its last commit, the copy may have skipped earlier commits of other rows.
+ * {@link VanishedTransfers} then looks for the first transfer that the copy lacks.
  *
  * @param start the copy's last snapshot before the gap
  * @param end the snapshot that has the wrong row
@@ -34,21 +36,33 @@ record GapExaminer(
   CompletableFuture<Exhibit.Row> explain(Exhibit.Row row) {
     String right = row.observations().get(0).value();
     return lastChange(row.key())
+        .thenApply(last -> last.filter(change -> Objects.equals(change.after(), right)))
+        .thenApply(last -> windows.scale(sound).observe(last.stream().toList()))
         .thenApply(
-            last ->
-                last.filter(change -> Objects.equals(change.after(), right))
-                    .map(change -> windows.scale(sound).observe(List.of(change)).stream())
-                    .orElseGet(
-                        () ->
-                            Stream.of(
-                                new Observation(
-                                    Source.CHECKED, sound, windows.position(start), true, right))))
-        .thenApply(
-            known ->
+            change ->
                 new Exhibit.Row(
                     row.copy(),
                     row.key(),
-                    Stream.concat(known, row.observations().stream().skip(1)).toList()));
+                    Stream.concat(
+                            knownBefore(row.copy(), right, change).stream(),
+                            row.observations().stream().skip(1))
+                        .toList()));
+  }
+
+  /**
+   * @param lastChange the sound copy's row before and after its last commit, or nothing
+   */
+  private List<Observation> knownBefore(
+      String copy, @Nullable String right, List<Observation> lastChange) {
+    long checkedAt = windows.position(start);
+    if (windows.between(start, end, copy).isGap()) {
+      long rightAt =
+          lastChange.isEmpty() ? checkedAt : Math.min(checkedAt, lastChange.get(1).position() - 1);
+      return List.of(new Observation(Source.ACROSS_A_GAP, sound, rightAt, true, right));
+    }
+    return lastChange.isEmpty()
+        ? List.of(new Observation(Source.CHECKED, sound, checkedAt, true, right))
+        : lastChange;
   }
 
   /**
@@ -56,7 +70,8 @@ record GapExaminer(
    */
   private CompletableFuture<Optional<Change>> lastChange(long key) {
     // A history that is worked out from reads puts every sound change at the end of the stretch.
-    if (!auditors.layout().listsCommits(sound)
+    if (!auditors.layout().members().contains(sound)
+        || !auditors.layout().listsCommits(sound)
         || (!start.readOn().contains(sound) && !start.snapshots().containsKey(sound))) {
       return CompletableFuture.completedFuture(Optional.empty());
     }

@@ -50,7 +50,7 @@ final class OffChain {
   private final LapseExaminer lapses;
   private final Looks lapseLooks;
   private final SurvivorExaminer survivors;
-  private final List<VanishedTransfers> followers;
+  private final List<VanishedTransfers> vanished;
   private final List<ChangedReceipts> receipts;
 
   /** One copy, and since when its history has been checked through the same window. */
@@ -88,9 +88,8 @@ final class OffChain {
     lapses = new LapseExaminer(source);
     lapseLooks = new Looks(loop);
     survivors = new SurvivorExaminer(source);
-    followers =
+    vanished =
         source.auditors().layout().copies().stream()
-            .filter(copy -> source.store().kind(copy).downstream())
             // With no known order, a row that went back is only late.
             .filter(copy -> source.store().kind(copy).ordered())
             .map(copy -> new VanishedTransfers(source, copy))
@@ -116,7 +115,7 @@ final class OffChain {
     return hasLookedAtSides()
         && survivors.idle()
         && receipts.stream().allMatch(ChangedReceipts::idle)
-        && followers.stream().allMatch(VanishedTransfers::idle)
+        && vanished.stream().allMatch(VanishedTransfers::idle)
         && (!judgesRows()
             || watches.values().stream()
                 .noneMatch(
@@ -161,7 +160,7 @@ final class OffChain {
     }
     survivors.advance();
     receipts.forEach(ChangedReceipts::advance);
-    followers.forEach(follower -> follower.advance(known, judgesRows()));
+    vanished.forEach(copy -> copy.advance(known, judgesRows()));
     rowByRow.forEach(
         (copy, watch) -> {
           watch.note(lastRead(copy));

@@ -289,7 +289,7 @@ final class SnapshotExaminer {
   private CompletableFuture<List<Exhibit.Row>> acrossGap(
       Window end, String copy, Base base, List<Exhibit.Row> rows) {
     Window start = windows.lastSnapshot(end, copy);
-    if (!base.window.equals(end) || !auditors.layout().members().contains(base.copy)) {
+    if (!base.window.equals(end)) {
       return CompletableFuture.completedFuture(rows);
     }
     GapExaminer bridge = new GapExaminer(loop, auditors, windows, start, end, base.copy);

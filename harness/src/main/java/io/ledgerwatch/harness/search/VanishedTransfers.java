@@ -18,6 +18,7 @@ import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.TalliedRead;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.search.EarlierSlots.Slots;
 import io.ledgerwatch.harness.search.LossCount.Found;
 import io.ledgerwatch.harness.search.SlotReader.Due;
 import java.util.Arrays;
@@ -34,13 +35,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Once a follower is found wrong, looks whether it has also lost transfers from before that. The
  * audit asks for each receipt only once, so a follower that is restored from a backup seems to go
- * wrong at the restore. What a look finds is filed once the next has found it too.
+ * wrong at the restore. The same look is made on any copy that is found wrong and has a gap in its
+ * history. What a look finds is filed once the next has found it too.
  */
 final class VanishedTransfers {
   private static final List<String> STEPS =
-      List.of(
-          "A follower was found wrong.",
-          "Held its slots, as they are now, against the log, twice.");
+      List.of("A copy was found wrong.", "Held its slots against the log, twice.");
 
   /** A look is owed again when this changes. */
   private record Question(long wrongAt, boolean logClosed) {}
@@ -58,6 +58,7 @@ final class VanishedTransfers {
   private List<?> judged = List.of();
 
   private long wrongAt;
+  private boolean mayBeRestored;
 
   VanishedTransfers(CopySource source, String copy) {
     this.source = source;
@@ -78,7 +79,7 @@ final class VanishedTransfers {
    */
   void advance(LossExaminer.Known known, boolean membersAreWhole) {
     asked = null;
-    if (membersAreWhole && hasOtherBalances(known.logClosed()) && wrongAt() > 0) {
+    if (membersAreWhole && wrongAt() > 0 && (hasAGap() || seemsRestored(known.logClosed()))) {
       Question question = new Question(wrongAt, known.logClosed());
       asked = question;
       if (!question.equals(answered)) {
@@ -87,7 +88,17 @@ final class VanishedTransfers {
     }
   }
 
-  /** Where the other exhibits first show the follower wrong; 0 unless a restore may be why. */
+  private boolean seemsRestored(boolean logClosed) {
+    return mayBeRestored && source.store().kind(copy).downstream() && hasOtherBalances(logClosed);
+  }
+
+  /** Whether the copy lacks a stretch of history that the audit has not cleared. */
+  private boolean hasAGap() {
+    return audit.windows().unverified().stream()
+        .anyMatch(window -> window.readOn().contains(copy) && window.history(copy).isGap());
+  }
+
+  /** Where the other exhibits first show the copy wrong, or 0 if none does. */
   private long wrongAt() {
     Facts facts = keeper.facts();
     if (!judged.equals(facts.filings())) {
@@ -100,11 +111,17 @@ final class VanishedTransfers {
           Grouping.entries(keeper.judge(), others, facts.coverage()).stream()
               .map(Grouping.Entry::finding)
               .filter(one -> one.copies().contains(copy))
-              .filter(one -> one.copies().stream().noneMatch(source.writers()::contains))
+              .filter(one -> one.copies().stream().noneMatch(this::isAnotherWriter))
+              .filter(one -> !one.kind().equals(Kind.LOST_HISTORY.label()))
               .toList();
-      wrongAt = mayComeOfARestore(own) ? own.stream().mapToLong(Finding::badAt).min().orElse(0) : 0;
+      wrongAt = own.stream().mapToLong(Finding::badAt).min().orElse(0);
+      mayBeRestored = mayComeOfARestore(own);
     }
     return wrongAt;
+  }
+
+  private boolean isAnotherWriter(String other) {
+    return !other.equals(copy) && source.writers().contains(other);
   }
 
   /** A history of its own would list any commit that changed or deleted its rows. */
@@ -113,6 +130,7 @@ final class VanishedTransfers {
     return !kinds.contains(Kind.MALFORMED_ROW.label())
         && (keeper.judge().setting().borrowers().contains(copy)
             || !keeper.judge().setting().listsCommits()
+            || kinds.contains(Kind.MISSING_COMMIT.label())
             || kinds.contains(Kind.DAMAGED_ROW.label())
             || kinds.contains(Kind.UNDONE_COMMIT.label()));
   }
@@ -146,7 +164,7 @@ final class VanishedTransfers {
             now ->
                 now.isEmpty()
                     ? completedFuture(null)
-                    : search(now.get(), due, question.wrongAt)
+                    : searchNowAndEarlier(now.get(), due, question.wrongAt)
                         .thenAcceptAsync(found -> take(question, found), audit.scope()));
   }
 
@@ -160,8 +178,32 @@ final class VanishedTransfers {
     }
   }
 
-  private CompletableFuture<Optional<Exhibit.Vanished>> search(Present now, Due due, long before) {
-    Map<Long, long[]> rings = now.rings(source.slots());
+  /** Where the slots as they are now cannot name the first lost transfer, earlier ones may. */
+  private CompletableFuture<Optional<Exhibit.Vanished>> searchNowAndEarlier(
+      Present now, Due due, long wrongAt) {
+    return search(Slots.of(now), due, wrongAt)
+        .thenComposeAsync(
+            current ->
+                current.filter(Exhibit.Vanished::isTheFirst).isPresent()
+                    ? completedFuture(current)
+                    : searchEarlier(now, due, wrongAt).thenApply(found -> found.or(() -> current)),
+            audit.scope());
+  }
+
+  private CompletableFuture<Optional<Exhibit.Vanished>> searchEarlier(
+      Present now, Due due, long wrongAt) {
+    return new EarlierSlots(source, copy, now, wrongAt)
+        .read()
+        .thenComposeAsync(
+            earlier ->
+                earlier
+                    .map(slots -> search(slots, due, wrongAt))
+                    .orElse(completedFuture(Optional.empty())),
+            audit.scope());
+  }
+
+  private CompletableFuture<Optional<Exhibit.Vanished>> search(Slots then, Due due, long before) {
+    Map<Long, long[]> rings = then.slots().rings(source.slots());
     return new LossCount(
             source.auditors(), source.ledger(), audit, source.bank(), source.slots(), rings, due)
         .first(List.of(), Optional.empty())
@@ -169,10 +211,14 @@ final class VanishedTransfers {
             found ->
                 found
                     .filter(one -> through(one) < before)
+                    .filter(one -> !then.appliedLater().contains(TransferId.of(one.first())))
                     .map(
                         one ->
                             witnessed(
-                                now, one, before, isTheStart(one) && hideNone(rings, one, due)))
+                                then.slots(),
+                                one,
+                                before,
+                                isTheStart(one) && hideNone(then, one, due)))
                     .orElse(completedFuture(Optional.empty())),
             audit.scope());
   }
@@ -206,6 +252,7 @@ final class VanishedTransfers {
         .thenApply(
             rows ->
                 rows.entrySet().stream()
+                    .filter(row -> !row.getKey().equals(copy))
                     .map(
                         row ->
                             new Exhibit.Vanished(
@@ -223,14 +270,31 @@ final class VanishedTransfers {
   }
 
   /** Whether no later transfer can have taken the slot of one that was lost before the first. */
-  private static boolean hideNone(Map<Long, long[]> rings, Found found, Due due) {
-    return rings.entrySet().stream()
+  private boolean hideNone(Slots then, Found found, Due due) {
+    Present earliest = then.baseline();
+    if (earliest == null) {
+      return false;
+    }
+    Map<Long, long[]> baseline = earliest.rings(source.slots());
+    return then.slots().rings(source.slots()).entrySet().stream()
         .filter(stream -> due.decided().containsKey(stream.getKey()))
+        .filter(stream -> mayHaveTurnedUnseen(stream.getKey(), baseline, found.first()))
         .allMatch(
             stream ->
                 hidesNone(
                     stream.getValue(),
                     found.totals().sentLater().getOrDefault(stream.getKey(), Long.MAX_VALUE)));
+  }
+
+  /**
+   * Whether a stream may have written over a lost transfer before the baseline. Only an unverified
+   * transfer can have done that. Unless the copy has lost verified transfers too, the ring must
+   * also have gone round once since the last verified one.
+   */
+  private boolean mayHaveTurnedUnseen(long stream, Map<Long, long[]> baseline, Transfer first) {
+    long end = Arrays.stream(baseline.getOrDefault(stream, new long[0])).max().orElse(0);
+    long verified = Unverified.floors(audit.progress().join()).getOrDefault(stream, 0L);
+    return end > verified + (isVerified(first) ? 0 : source.slots() - 1);
   }
 
   /** A ring that has gone round must still hold a transfer from before those that it lacks. */

@@ -8,7 +8,6 @@ import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
 import io.ledgerwatch.harness.sim.store.Plant;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -32,9 +31,6 @@ class RebuiltMemberSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "rows alone are searched for what a member skipped in a gap",
-      failsWith = "the first skipped commit is not named.*FAIL")
   void soIsTheFirstOfSeveralIfTheMemberGoesOn() {
     Schedules.requireStillHold(
         Schedules.where(GoesOn::new, one -> one.modes.equals(Set.of(Mode.NO_OLD_READS))), 1, 2);

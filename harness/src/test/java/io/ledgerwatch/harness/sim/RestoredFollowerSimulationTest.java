@@ -8,7 +8,6 @@ import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -37,9 +36,6 @@ class RestoredFollowerSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "only the slots as they are now show what a follower has lost",
-      failsWith = "wrong commit; the first lost transfer")
   void alsoIfItCatchesUpOverEverySlotBeforeItIsRead() {
     Schedules.requireAllHold(
         1,
@@ -52,9 +48,26 @@ class RestoredFollowerSimulationTest {
             one -> one.modes.equals(Set.of(Mode.DOWNSTREAM))));
   }
 
+  @Test
+  void itsHistoryNamesTheFirstLostTransferThoughLaterOnesHaveTakenEverySlot() {
+    assertThat(
+            Schedules.requireAllHold(
+                2,
+                Schedules.where(
+                    seed -> {
+                      Restore run = new Restore(seed, 11_000);
+                      run.lags = true;
+                      run.backupMillis = 9000;
+                      return run;
+                    },
+                    one -> one.modes.equals(Set.of(Mode.DOWNSTREAM)))))
+        .containsKey("named");
+  }
+
   private static final class Restore extends RunSchedule {
     private final long atMillis;
     private boolean lags;
+    private long backupMillis = 1000;
     private long backup;
 
     Restore(long seed, long atMillis) {
@@ -72,7 +85,7 @@ class RestoredFollowerSimulationTest {
     @Override
     void plan() {
       SimCopy follower = cluster.copy("follower");
-      underLoad(1000, 2000, () -> backup = follower.version());
+      underLoad(backupMillis, backupMillis + 1000, () -> backup = follower.version());
       if (world.chance(0.5)) {
         // What is sent to it from here on is lost too, and the windows show that by themselves.
         underLoad(atMillis - 1000, atMillis, () -> follower.stall(2000 * World.MILLISECOND));
