@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much of one area has been read. A sweep is one answer from each of its partitions. It covers
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
  * @param missedSteps steps in which its reader was so far behind that it passed commits over
  * @param keptUpMillis for how long some reader has asked under load, and seemed to keep up
  * @param withdrawnMillis the part of that time whose commits were then read back late or never
+ * @param filled where the copy was when it last showed the bank; null if that is not known
  */
 @JsonInclude(JsonInclude.Include.NON_DEFAULT)
 public record AreaReading(
@@ -39,7 +41,8 @@ public record AreaReading(
     long loadedMillis,
     long missedSteps,
     long keptUpMillis,
-    long withdrawnMillis) {
+    long withdrawnMillis,
+    Refills.@Nullable Place filled) {
   private static final int MAX_STRETCHES = 6;
   private static final Comparator<Stretch> OUTERMOST_FIRST =
       Comparator.comparingLong(Stretch::from)
@@ -73,7 +76,11 @@ public record AreaReading(
   }
 
   static AreaReading unreadFor(String copy, long millis) {
-    return new AreaReading(copy, List.of(), millis, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    return new AreaReading(copy, List.of(), millis, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, null);
+  }
+
+  static AreaReading filledAt(String copy, Refills.@Nullable Place place) {
+    return new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, place);
   }
 
   AreaReading merge(AreaReading other) {
@@ -113,7 +120,8 @@ public record AreaReading(
         Math.max(loadedMillis, other.loadedMillis),
         Math.max(missedSteps, other.missedSteps),
         Math.max(keptUpMillis, other.keptUpMillis),
-        Math.max(withdrawnMillis, other.withdrawnMillis));
+        Math.max(withdrawnMillis, other.withdrawnMillis),
+        Refills.Place.later(filled, other.filled));
   }
 
   /** The time under load whose commits were read back in time, as far as is known now. */

@@ -132,6 +132,7 @@ final class PlainReader implements Reader {
   }
 
   private CompletableFuture<Read> read() {
+    sweeps.learn(AreaReading.filledAt(area.copy(), refills.learn(sweeps.known().filled())));
     CompletableFuture<Optional<CopyState>> filledIn =
         unsure ? refills.ruledOut() : CompletableFuture.completedFuture(Optional.empty());
     unsure = true;

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.Store;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,13 +20,29 @@ public final class Refills {
   /** No copy is stopped and started again between two answers this close. */
   public static final long UNBROKEN_NANOS = Lives.UNBROKEN_NANOS;
 
-  private record Place(CopyState state, long position) {}
+  /**
+   * Where a copy was just after it had shown the bank. It is kept among the run's facts, so that it
+   * outlives the readers that saw it.
+   *
+   * @param serial one more than that of the place which this one replaces
+   */
+  public record Place(long serial, String life, String history, long position) {
+    private static final Comparator<@Nullable Place> ORDER =
+        Comparator.nullsFirst(
+            Comparator.comparingLong(Place::serial)
+                .thenComparingLong(Place::position)
+                .thenComparing(Place::history)
+                .thenComparing(Place::life));
+
+    static @Nullable Place later(@Nullable Place one, @Nullable Place other) {
+      return ORDER.compare(one, other) >= 0 ? one : other;
+    }
+  }
 
   private final Store store;
   private final String copy;
   private final AtomicBoolean asking = new AtomicBoolean();
 
-  /** Where the copy was just after it had shown the bank. */
   private volatile @Nullable Place whole;
 
   public Refills(Store store, String copy) {
@@ -41,24 +58,33 @@ public final class Refills {
     return kind.history() == CopyKind.History.OWN || !kind.downstream();
   }
 
+  /** Takes a place that any reader has seen, and returns the latest that is known. */
+  synchronized @Nullable Place learn(@Nullable Place seen) {
+    whole = Place.later(whole, seen);
+    return whole;
+  }
+
   /** Takes the copy's state from before an answer that had this run's open bank. */
   public void hadTheBank(CopyState before) {
     Place last = whole;
     boolean known =
-        last != null
-            && last.state.life().equals(before.life())
-            && last.state.history().equals(before.history());
+        last != null && last.life.equals(before.life()) && last.history.equals(before.history());
     if (known || !hasAPlace(before) || asking.getAndSet(true)) {
       return;
     }
+    long serial = last == null ? 1 : last.serial + 1;
     var unused =
         store
             .newest(copy)
-            .thenCompose(position -> store.state(copy).thenApply(now -> new Place(now, position)))
+            .thenCompose(
+                position ->
+                    store
+                        .state(copy)
+                        .thenApply(now -> new Place(serial, now.life(), now.history(), position)))
             .whenComplete(
                 (now, failure) -> {
-                  if (failure == null && now.state.life().equals(before.life())) {
-                    whole = now;
+                  if (failure == null && now.life.equals(before.life())) {
+                    learn(now);
                   }
                   asking.set(false);
                 });
@@ -77,7 +103,7 @@ public final class Refills {
         .state(copy)
         .thenCompose(
             now ->
-                now.history().equals(last.state.history())
+                now.history().equals(last.history)
                     ? store
                         .newest(copy)
                         .thenApply(at -> Optional.of(now).filter(any -> at >= last.position))

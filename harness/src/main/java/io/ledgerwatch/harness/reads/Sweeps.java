@@ -240,7 +240,8 @@ final class Sweeps {
             known.loadedMillis() + more.getOrDefault(Count.LOADED_MILLIS, 0L),
             known.missedSteps() + more.getOrDefault(Count.MISSED_STEPS, 0L),
             known.keptUpMillis() + more.getOrDefault(Count.KEPT_UP_MILLIS, 0L),
-            known.withdrawnMillis() + more.getOrDefault(Count.WITHDRAWN_MILLIS, 0L)));
+            known.withdrawnMillis() + more.getOrDefault(Count.WITHDRAWN_MILLIS, 0L),
+            null));
   }
 
   /** A sweep counts for the time since the last one, but for no more than a brief fault lasts. */

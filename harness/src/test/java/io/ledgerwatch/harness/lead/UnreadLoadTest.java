@@ -28,7 +28,8 @@ class UnreadLoadTest {
   void aLoadThatEndsWithAnyOfItsTimeUnreadCannotPass(long withdrawnMillis, int rulings) {
     long load = spec.duration().toMillis();
     AreaReading area =
-        new AreaReading("primary", List.of(), 0, 0, 0, 0, 0, 0, 0, load, 0, load, withdrawnMillis);
+        new AreaReading(
+            "primary", List.of(), 0, 0, 0, 0, 0, 0, 0, load, 0, load, withdrawnMillis, null);
     Reading reading = Reading.owedFor(spec.duration()).merge(new Reading(List.of(area), 0, 0));
     Facts facts = mock(Facts.class);
     when(facts.phase()).thenReturn(Phase.LOAD);

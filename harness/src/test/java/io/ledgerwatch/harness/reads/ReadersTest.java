@@ -496,9 +496,6 @@ class ReadersTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "only a reader's memory has the history in which the copy last showed the bank",
-      failsWith = "the empty answers")
   void soItMustIfItsReadersStartedAgainWithIt() {
     CopyKind kind = new CopyKind(CopyKind.History.SHARED, false, true, false);
     startIdle(new CopyState("first", "", "kept", 0), kind);
@@ -1055,7 +1052,7 @@ class ReadersTest {
   @Test
   void everySecondThatWasPassedOverIsStillOwed() {
     AreaReading behind =
-        new AreaReading("primary", List.of(), 0, 0, 0, 0, 0, 0, 5, 60_000, 5, 50_000, 0);
+        new AreaReading("primary", List.of(), 0, 0, 0, 0, 0, 0, 5, 60_000, 5, 50_000, 0, null);
     Reading reading =
         Reading.owedFor(Duration.ofMinutes(1)).merge(new Reading(List.of(behind), 0, 0));
 

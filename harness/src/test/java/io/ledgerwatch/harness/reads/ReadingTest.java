@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class ReadingTest {
   private static AreaReading swept(String copy, long loadedMillis, long... times) {
     AreaReading area =
-        new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0, loadedMillis, 0, 60_000, 0);
+        new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0, loadedMillis, 0, 60_000, 0, null);
     for (long at : times) {
       area =
           area.merge(
@@ -39,7 +39,8 @@ class ReadingTest {
                   0,
                   0,
                   0,
-                  0));
+                  0,
+                  null));
     }
     return area;
   }
@@ -90,7 +91,7 @@ class ReadingTest {
   @Test
   void theTimeBeforeTheFirstSweepAndAfterTheLastCounts() {
     assertThat(swept("a", 0, 900, 940).longestUnreadMillis(200)).isEqualTo(700);
-    AreaReading asking = new AreaReading("a", List.of(), 0, 3000, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    AreaReading asking = new AreaReading("a", List.of(), 0, 3000, 0, 0, 0, 0, 0, 0, 0, 0, 0, null);
     assertThat(swept("a", 0, 900, 940).merge(asking).longestUnreadMillis(200)).isEqualTo(2060);
   }
 
@@ -123,7 +124,7 @@ class ReadingTest {
   void aChangeThatWasNoticedAndNeverJudgedIsCountedWhereverItWasDropped() {
     Reading reading =
         new Reading(
-            List.of(new AreaReading("a", List.of(), 0, 0, 0, 0, 2, 10, 0, 0, 0, 0, 0)), 0, 0);
+            List.of(new AreaReading("a", List.of(), 0, 0, 0, 0, 2, 10, 0, 0, 0, 0, 0, null)), 0, 0);
     assertThat(reading.merge(reading.judging(7)).counts(Instant.EPOCH).notJudged())
         .isEqualTo(2 + 3);
   }
@@ -158,7 +159,7 @@ class ReadingTest {
   }
 
   private static AreaReading withdrawn(long millis) {
-    return new AreaReading("a", List.of(), 0, 0, 0, 0, 0, 0, 0, 60_000, 0, 61_000, millis);
+    return new AreaReading("a", List.of(), 0, 0, 0, 0, 0, 0, 0, 60_000, 0, 61_000, millis, null);
   }
 
   @Test
@@ -178,6 +179,6 @@ class ReadingTest {
 
   private static AreaReading behind(long lateSteps, long missedSteps, long keptUpMillis) {
     return new AreaReading(
-        "a", List.of(), 0, 0, 0, 0, 0, 0, lateSteps, 60_000, missedSteps, keptUpMillis, 0);
+        "a", List.of(), 0, 0, 0, 0, 0, 0, lateSteps, 60_000, missedSteps, keptUpMillis, 0, null);
   }
 }
