@@ -184,6 +184,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 - [A read that looks wrong is a saved suspicion](suspicions.md)
 - [A campaign draws ingredients](ingredients.md)
 - [Answers in hand](answers-in-hand.md)
+- [Naming the first commit that a rebuilt or restored copy has lost](commits-lost-across-a-break.md)
 - [What a run owes](what-a-run-owes.md)
 - [A history made of ordinary rows](history-from-rows.md)
 

@@ -29,7 +29,6 @@ import io.ledgerwatch.harness.reads.MisreadStore.Misread;
 import io.ledgerwatch.harness.sim.SimNode;
 import io.ledgerwatch.harness.sim.Specs;
 import io.ledgerwatch.harness.sim.World;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
