@@ -32,3 +32,21 @@ Campaigns of 0.5.0 passed all 72 seeds on nine releases that hold published bugs
 | 18.0 | that, six others that join a list of legs, and `returning-old` under a `BEFORE` trigger |
 
   Two sessions show the first with no race: see [the report](../docs/postgresql-union-all.md). It stays in the default draw, since an ingredient must know nothing of a release's bugs.
+- Seeds first kept the plan's default of 60 s. With a dozen faults, one took 222 s, and the first two seeds on 17.0 showed nothing in ten minutes. Two such runs beside a build on four cores starved: one was inconclusive, and the other was stopped. We blamed their table rewrites for holding up the standbys' replay, but the inconclusive plan ran at a steady 60 transfers a second with the cores to itself, and logged no wait for replay in the minute that we watched. Seeds now get 15 s, unless the plan has a duration.
+
+## Measured
+
+All on four cores of an overloaded machine, at a rate of 500.
+
+| release | seeds | result |
+|---|---|---|
+| 17.0 | 201 to 204 | 202 failed after 102 s in all; the others passed. `shrink` went from 12 ingredients to `merge-with-conditions` on 50 accounts in about ten minutes. That plan failed twice more, and passed on 15.20. |
+| 18.0 | 301 to 303 | 302 failed after 161 s in all; the others passed. `shrink` went from 13 ingredients to `update-from-values` on ten accounts in about seven minutes. That plan failed twice more, and passed on 18.6. |
+| 15.20, without `update-from-union` | 1 to 6, two at a time | all passed |
+| 15.20 under Patroni, the example's plan | 1 and 2 | 2 passed, and 1 gave a false alarm |
+
+These are too few seeds for a rate of false alarms. The seeds were drawn from a list that still had the two jobs below.
+
+## Table rewrites are left out for now
+
+The false alarm was a `damaged-row` on the former primary. That seed ran `VACUUM FULL` and `CLUSTER` every 5 s, and the primary was killed just after the first of them began. Started by hand afterwards, all three members had the same balances in the accused rows, and the right total. The check that failed was at 0/43D8518, just before the rewrite took its lock at 0/43D8E00. So the audit probably lacked part of that member's history across the rewrite and the failover. We have not found the cause, and removed both jobs until it is mended. Each was one statement: `VACUUM FULL {account}`, and `CLUSTER {account} USING account_pkey`.
