@@ -21,4 +21,6 @@
 
 **A wrong guess.** The seed with a sound follower's `wrong-read` had a second cause. Several commits shared a position, so an error that a transfer carried to the other members had another size there, and all four copies got an entry. The relation that allowed this on stores with no history now also covers a position with several transfers.
 
+**The other way round.** When other changes shifted the two seeds of the missing entry, the skip was seen first, and hid the wrong row. A skip now explains only the balances of its own accounts, unless the search may have left skips out. In one of those seeds the dropped leg was overwritten before any snapshot, which the simulation excuses. It had failed to, because the skipped commit left another account wrong, so its test of healing now ignores such accounts.
+
 **Tests.** `BlameSimulationTest`, `BorrowersOwnFaultSimulationTest`, `LendingTest`, `RelationTest`.

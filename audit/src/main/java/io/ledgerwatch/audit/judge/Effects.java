@@ -47,10 +47,20 @@ final class Effects {
 
   static boolean ofOneUnlistedCopy(Setting setting, Event one, Event other) {
     return setting.listsCommits()
-        ? one.copies().equals(other.copies()) && setting.borrowers().containsAll(one.copies())
+        ? one.copies().equals(other.copies())
+            && setting.borrowers().containsAll(one.copies())
+            && !isBesideASkip(one, other)
         : other.exhibit() instanceof Exhibit.Row
             ? one.copies().containsAll(other.copies())
             : !Collections.disjoint(one.copies(), other.copies()) && one.blamesAlike(other);
+  }
+
+  /** A commit that a borrower skipped explains no wrong balance in another account. */
+  private static boolean isBesideASkip(Event skip, Event row) {
+    return skip.is(Kind.MISSING_COMMIT)
+        && skip.exhibit() instanceof Exhibit.Placement
+        && row.exhibit() instanceof Exhibit.Row
+        && !skip.involves(row);
   }
 
   /**

@@ -75,7 +75,7 @@ final class SlotEffects {
   }
 
   /**
-   * A borrower's rows cannot be rolled back by a history that has a commit which it skipped. If it
+   * The accounts of a commit that a borrower skipped cannot be rolled back by its history. If it
    * skipped more than the search has kept, any row that was read after the first may be wrong by
    * one of them.
    */
@@ -93,7 +93,9 @@ final class SlotEffects {
         all.stream().filter(one -> isSkippedBy(setting, row.copy(), one.getKey())).count()
             >= Relation.FEWEST_KEPT;
     Anomaly wrong = effect.getKey();
-    return cause.getKey().badAt() <= (cutShort ? wrong.seenAt(row) : wrong.badAt());
+    return cutShort
+        ? cause.getKey().badAt() <= wrong.seenAt(row)
+        : cause.getKey().badAt() <= wrong.badAt() && cause.getKey().sharesAnAccount(wrong);
   }
 
   private static boolean isSkippedBy(Setting setting, String borrower, Anomaly anomaly) {

@@ -356,6 +356,8 @@ class RelationTest {
     Seen skip = seen(Kind.MISSING_COMMIT, "sink", 20).in(8);
 
     assertThat(entries(row, skip)).containsExactly("damaged-row sink", "missing-commit sink");
+    assertThat(entries(skip, seen(Kind.DAMAGED_ROW, "sink", 30).since(25))).hasSize(2);
+    assertThat(entries(skip, seen(Kind.DAMAGED_ROW, "sink", 30).since(25).in(8))).hasSize(1);
     joins(Relation.UNLISTED_COPY, row, seen(Kind.MALFORMED_ROW, "sink", 20).in(8));
     joins(Relation.UNLISTED_COPY, seen(Kind.MISSING_LEG, "sink", 10), skip);
   }

@@ -145,7 +145,7 @@ class BugSchedule extends RunSchedule {
     }
     // A borrower's receipts are kept until they are checked, unless their own fence replaces them.
     if (isOnABorrower(plant)) {
-      return cluster.hasHealed(plant.copy)
+      return cluster.hasHealed(plant)
           && (bug != Bug.SKIPPED_ENTRY || plant.struck().stream().allMatch(cluster::isFenced));
     }
     // Without row history, a wrong row that heals between two reads leaves no trace.

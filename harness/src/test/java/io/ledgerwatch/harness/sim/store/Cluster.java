@@ -195,14 +195,31 @@ public final class Cluster {
         .anyMatch(held -> held.fences() && held.sequence() == transfer.receipt.sequence());
   }
 
-  /** Whether every account of a copy now has the balance of a member with no bug of its own. */
-  public boolean hasHealed(String copy) {
+  /**
+   * Whether every account of a bug's copy now has the balance of a member with no bug of its own.
+   * An account that only another bug's skipped commit has left wrong says nothing of this bug.
+   */
+  public boolean hasHealed(Plant bug) {
+    String copy = bug.copy;
+    List<Commit> skipped =
+        plants.stream()
+            .filter(
+                other ->
+                    !other.equals(bug)
+                        && other.bug() == Bug.SKIPPED_ENTRY
+                        && copy.equals(other.copy))
+            .flatMap(other -> other.struck().stream())
+            .toList();
     String sound =
         COPIES.stream()
             .filter(one -> plants.stream().noneMatch(plant -> one.equals(plant.copy)))
             .findFirst()
             .orElseThrow();
     return LongStream.range(0, bank.accounts())
+        .filter(
+            key ->
+                skipped.stream().noneMatch(commit -> commit.touches(key))
+                    || bug.struck().stream().anyMatch(commit -> commit.touches(key)))
         .allMatch(key -> Objects.equals(copy(copy).value(key), copy(sound).value(key)));
   }
 
