@@ -8,7 +8,7 @@ Five false passes had one cause. A reader had been given a wrong answer, and the
 
 | the answer | why it was dropped | what judges it now |
 |---|---|---|
-| A balance beside a receipt that is neither the one before the transfer nor the one after | The account had to rest for two heartbeats. | Five such balances a second for each copy go to the audit, whatever follows them. A node takes none while eight of its suspicions of that copy are open. |
+| A balance beside a receipt that is neither the one before the transfer nor the one after | The account had to rest for two heartbeats. | Five such balances a second for each member go to the audit, whatever follows them. A node takes none while eight of its suspicions of that copy are open. |
 | A balance that may be stale, beside a very old heartbeat | The audit's own history did not reach back so far. | The copy's history is searched too. If no history has the balance, the run cannot pass. |
 | A heartbeat that nobody wrote | It looked like one that a failover dropped. | Twelve bits of each nonce are a checksum of the rest. |
 | A stored transfer that lacks a leg, on a store with no history | No other member could be read at that position. | Old reads find the position of the receipt. The account must change there. |
@@ -26,3 +26,7 @@ The comparison of two members' lists of one area stays. It still judges a copy t
 ## What went wrong on the way
 
 Once a missing history no longer cleared a doubt, a sound run of `StaleBalancesSimulationTest` became inconclusive. The audit had dropped the history that would have cleared the read while the suspicion waited for its answer. An open suspicion of a worker's read now keeps that history for up to 48 more windows. Of ten seeds of that test, in which the store keeps little history and a worker's call takes 2.5 s, one is still inconclusive; all ten passed before, some only because the doubt was dropped.
+
+That was not enough. A sound run whose lead auditor was killed also became inconclusive, because the successor does not know the history that its predecessor kept. So a missing history now leaves a doubt open only if the heartbeat was already old when it was read. A wrong balance beside a recent heartbeat can still pass if the audit then loses that history, and the README lists this.
+
+A sound follower that applied commits in batches was accused in `BatchedFollowerSimulationTest`. The balance that it had shown was in its history, but before the leg, among the changes of one position. Any change at the receipt's position now clears such a read, and followers are not sampled, since their history need not have each balance that they showed. They keep the old rule, which the README lists.

@@ -258,14 +258,14 @@ final class DoubtAudit {
   }
 
   /**
-   * Only a history that reaches back to before the read can prove it wrong. A balance that may be
-   * stale is never proven wrong, and bars a pass unless some history has it.
+   * Only a history that reaches back to before the read can prove it wrong. A balance beside an old
+   * heartbeat is not usual, and bars a pass unless some history has it.
    */
   private CompletableFuture<Runnable> readForABalance(Case one, List<Piece> all) {
     long before = one.doubt.since().floor();
     List<Piece> pieces = all.stream().filter(piece -> piece.through() > before).toList();
     if (pieces.isEmpty()
-        || (pieces.get(0).after() > before && !one.doubt.unprovable())
+        || (pieces.get(0).after() > before && one.doubt.usual())
         || !auditors.layout().listsCommits(one.copy())) {
       return CompletableFuture.completedFuture(() -> clear(one));
     }
@@ -353,6 +353,9 @@ final class DoubtAudit {
     if (!auditors.layout().listsCommits(one.copy())) {
       // Net changes do not show a balance that came and went.
       clear(one);
+    } else if (read.how() == WrongReads.How.NEVER_HELD && holdsAt(account, commit, read)) {
+      // The changes of one position may be listed in another order than that of their commits.
+      clear(one);
     } else if (commit > 0 && neverGoesBack(account, commit, end, read)) {
       one.state = State.WRONG;
     } else if (commit > 0 || one.doubt.usual() || holds(account, read)) {
@@ -367,6 +370,14 @@ final class DoubtAudit {
             i ->
                 Objects.equals(Text.of(history.before(), i), read.got())
                     || Objects.equals(Text.of(history.after(), i), read.got()));
+  }
+
+  private static boolean holdsAt(Changes history, long position, WrongReads.Row read) {
+    Changes there = new Changes(4);
+    IntStream.range(0, history.size())
+        .filter(i -> history.versions().get(i) == position)
+        .forEach(i -> there.add(history, i));
+    return holds(there, read);
   }
 
   private void clear(Case one) {

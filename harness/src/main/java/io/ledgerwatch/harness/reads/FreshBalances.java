@@ -101,7 +101,7 @@ final class FreshBalances {
    */
   void lackedALeg(SuspicionBook.Moment before, Row read, ReadDoubt.Slot receipt) {
     if (canJudge(before)) {
-      readAgainSoon(before, read, receipt);
+      readAgainSoon(before, read, receipt, true);
     }
   }
 
@@ -140,6 +140,8 @@ final class FreshBalances {
     long age = promised ? before.verified() : Heartbeat.read(fresh, 0).floor();
     SuspicionBook.Moment from =
         new SuspicionBook.Moment(Math.min(age, before.verified()), before.tails());
+    // Every copy has shown the heartbeats that are verified, so a read seldom has an older one.
+    boolean usual = age >= Math.min(before.verified(), book.earlierVerified());
     IntStream.range(1, held.size())
         .filter(row -> !fresh.same(row, held.values(), row))
         .filter(
@@ -154,17 +156,18 @@ final class FreshBalances {
                     Text.of(fresh, row),
                     Text.of(held.values(), row)))
         .findFirst()
-        .ifPresent(read -> readAgainSoon(from, read, null));
+        .ifPresent(read -> readAgainSoon(from, read, null, usual));
   }
 
   private void readAgainSoon(
-      SuspicionBook.Moment before, Row read, ReadDoubt.@Nullable Slot receipt) {
+      SuspicionBook.Moment before, Row read, ReadDoubt.@Nullable Slot receipt, boolean usual) {
     asking++;
     askedAt = loop.nanoTime();
-    loop.schedule(CATCHING_UP, () -> readAgain(before, read, receipt));
+    loop.schedule(CATCHING_UP, () -> readAgain(before, read, receipt, usual));
   }
 
-  private void readAgain(SuspicionBook.Moment before, Row read, ReadDoubt.@Nullable Slot receipt) {
+  private void readAgain(
+      SuspicionBook.Moment before, Row read, ReadDoubt.@Nullable Slot receipt, boolean usual) {
     CompletableFuture<Rows> second = member.readNow(new long[] {read.key()});
     loop.when(
         second.thenCompose(rows -> member.store().readLatest(new long[] {Heartbeat.KEY})),
@@ -174,15 +177,19 @@ final class FreshBalances {
               && marker.size() == 1
               && Objects.equals(Text.of(second.join().values(), 0), read.right())
               && book.all().open().stream().noneMatch(one -> one.name().equals(lastRaised))) {
-            raise(before, read, receipt, Heartbeat.read(marker.values(), 0));
+            raise(before, read, receipt, Heartbeat.read(marker.values(), 0), usual);
           }
         });
   }
 
   private void raise(
-      SuspicionBook.Moment before, Row read, ReadDoubt.@Nullable Slot receipt, Heartbeat now) {
+      SuspicionBook.Moment before,
+      Row read,
+      ReadDoubt.@Nullable Slot receipt,
+      Heartbeat now,
+      boolean usual) {
     Heartbeat since = new Heartbeat(0, 0, before.verified());
-    ReadDoubt doubt = new ReadDoubt(WrongReads.one(null, read), since, now, receipt, true);
+    ReadDoubt doubt = new ReadDoubt(WrongReads.one(null, read), since, now, receipt, usual);
     long afterTheRead = now.ordinal() + BalanceChanges.HEARTBEATS_AHEAD;
     Question question =
         new Question.NextHeartbeat(promised ? doubt : doubt.withoutProof(), afterTheRead);

@@ -44,6 +44,7 @@ class DoubtAuditTest {
   private final Changes history = new Changes(4);
   private final Changes earlier = new Changes(4);
   private boolean mayBeStale;
+  private boolean usual = true;
   private boolean copyAnswers = true;
   private Heartbeat shown = new Heartbeat(2, 2, 2);
   private CopyState state = CopyState.UNKNOWN;
@@ -106,8 +107,20 @@ class DoubtAuditTest {
   @Test
   void soItIsBesideAHeartbeatThatIsOlderThanTheAuditsHistory() {
     shown = new Heartbeat(1, 1, 1);
+    usual = false;
 
     aBalanceThatMayBeStaleIsLookedForInAllHistoryThatTheCopyHas();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a new lead auditor does not know the history that its predecessor kept",
+      failsWith = "the balance that nobody could look up")
+  void soItIsIfTheAuditLosesThatHistoryAfterTheRead() {
+    shown = new Heartbeat(1, 1, 1);
+    mayBeStale = true;
+
+    assertThat(open()).as("the balance that nobody could look up").hasSize(1);
   }
 
   @Test
@@ -128,9 +141,9 @@ class DoubtAuditTest {
     assertThat(open()).hasSize(1);
   }
 
-  private static ReadDoubt ofAStaleRead(Heartbeat shown) {
+  private ReadDoubt ofAStaleRead(Heartbeat shown) {
     WrongReads.Row row = new WrongReads.Row(WrongReads.How.NOT_IN_HISTORY, 1, 0, "997", "998");
-    return new ReadDoubt(WrongReads.one("a", row), shown, shown, null, true, true, null);
+    return new ReadDoubt(WrongReads.one("a", row), shown, shown, null, usual, true, null);
   }
 
   private boolean isFiled() {
