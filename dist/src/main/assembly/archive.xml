@@ -48,6 +48,12 @@
       <directoryMode>0755</directoryMode>
     </fileSet>
     <fileSet>
+      <directory>../cli/src/main/resources/io/ledgerwatch/cli/plan/ingredients</directory>
+      <outputDirectory>ingredients</outputDirectory>
+      <fileMode>0644</fileMode>
+      <directoryMode>0755</directoryMode>
+    </fileSet>
+    <fileSet>
       <directory>../examples</directory>
       <outputDirectory>examples</outputDirectory>
       <includes>
