@@ -15,6 +15,7 @@
 An aborted transfer may leave its turn unused, so the log is asked about each turn that is passed over. A write into an empty slot is never taken for a loss, because a table that is loaded again looks the same.
 
 **Wrong guesses.** A follower that lacked the commits which were sent during its restore had only a `missing-commit`, and that kind was thought to rule out a restore. It did not, in 1 of 6 seeds.
+A gap in the windows was thought to mark every rebuilt member. In one run on MySQL, a member got a `stray-write` whose bounds began after its first lost commit. A member that halts before it is read again has no such gap, and a simulation of that gave late bounds too. Balances that do not follow from the verified snapshot now start the look as well.
 
 ## Which side went back
 

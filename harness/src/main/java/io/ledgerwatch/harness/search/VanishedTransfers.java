@@ -79,7 +79,9 @@ final class VanishedTransfers {
    */
   void advance(LossExaminer.Known known, boolean membersAreWhole) {
     asked = null;
-    if (membersAreWhole && wrongAt() > 0 && (hasAGap() || seemsRestored(known.logClosed()))) {
+    if (membersAreWhole
+        && wrongAt() > 0
+        && (hasAGap() || hasStrayBalances() || seemsRestored(known.logClosed()))) {
       Question question = new Question(wrongAt, known.logClosed());
       asked = question;
       if (!question.equals(answered)) {
@@ -90,6 +92,18 @@ final class VanishedTransfers {
 
   private boolean seemsRestored(boolean logClosed) {
     return mayBeRestored && source.store().kind(copy).downstream() && hasOtherBalances(logClosed);
+  }
+
+  /**
+   * Whether a copy that no heartbeat places has balances which do not follow from the verified
+   * snapshot. It may have been rebuilt from an older backup, and have halted before it was read.
+   */
+  private boolean hasStrayBalances() {
+    return source
+        .filed(Exhibit.Remains.class)
+        .filter(remains -> remains.copy().equals(copy) && remains.mishaps().local() == null)
+        .flatMap(remains -> keeper.judge().anomalies(remains).stream())
+        .anyMatch(anomaly -> anomaly.kind() != Kind.ABORTED_COMMIT && anomaly.commit() == null);
   }
 
   /** Whether the copy lacks a stretch of history that the audit has not cleared. */

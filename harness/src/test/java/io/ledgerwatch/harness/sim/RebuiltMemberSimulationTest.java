@@ -8,6 +8,7 @@ import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
 import io.ledgerwatch.harness.sim.store.Plant;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,59 @@ class RebuiltMemberSimulationTest {
   void soIsTheFirstOfSeveralIfTheMemberGoesOn() {
     Schedules.requireStillHold(
         Schedules.where(GoesOn::new, one -> one.modes.equals(Set.of(Mode.NO_OLD_READS))), 1, 2);
+  }
+
+  @Test
+  void soIsTheFirstAfterAnOldBackupIfTheMemberHaltsBeforeItIsReadAgain() {
+    Schedules.requireAllHold(
+        2,
+        Schedules.where(FromAnOldBackup::new, one -> one.modes.equals(Set.of(Mode.NO_OLD_READS))));
+  }
+
+  /** The backup is older than the last verified snapshot, and the feed goes on where it was. */
+  private static final class FromAnOldBackup extends RunSchedule {
+    private final Outcast outcast = new Outcast(cluster, MEMBER);
+    private long backup;
+
+    FromAnOldBackup(long seed) {
+      super(seed, false, drawn -> Specs.of(new Bank(seed, 400, 400_000, 0, 5), 2, 40, 2, 1, 2));
+      troubled = false;
+    }
+
+    @Override
+    Store connect(SimNode node) {
+      return outcast.connect(node, super.connect(node));
+    }
+
+    @Override
+    void plan() {
+      underLoad(500, 1000, () -> backup = cluster.copy(MEMBER).version());
+      underLoad(
+          3500,
+          4000,
+          () -> {
+            cluster.copy(MEMBER).restoreTo(backup);
+            cluster.copy(MEMBER).reseed(2000 * World.MILLISECOND);
+            world.after(
+                1500 * World.MILLISECOND,
+                () -> {
+                  outcast.leave();
+                  outcast.halt();
+                });
+          });
+    }
+
+    @Override
+    void judge(RunState report) {
+      long first = cluster.transfersAfter(backup).get(0).version();
+      require(
+          report.findings().size() == 1
+              && report.findings().get(0).copies().equals(List.of(MEMBER))
+              && Long.valueOf(first).equals(report.findings().get(0).firstBadCommit()),
+          Invariant.RIGHT_FINDING,
+          "not one entry at " + first,
+          report);
+    }
   }
 
   private static final class GoesOn extends BugSchedule {
