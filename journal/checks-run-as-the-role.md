@@ -22,8 +22,9 @@ This option had been rejected once, because a role that sees fewer rows makes a 
 
 - The function turns `row_security` off, so the server raises an error where a policy would hide rows.
 - The check's plan has its views written out. If that asks who the reader is, or reads sessions that the role may not see, the check is refused. The locks that a check holds were the first idea for this, but they cannot tell a view that is read directly from one that a `SECURITY DEFINER` function reads, so the user would have had no way out.
+- The plan alone was not enough, as it does not show the queries of a function that is not inlined. A PL/pgSQL check that went through `information_schema.tables` skipped a table that the role could not read, and passed where it had failed before. So the source of each function and view that a check names is searched too, except for definers.
 
-A function that is not inlined can still look at `current_user`, and finds the role. The manual says so. A login with no second role, which could run plain checks, must now be given one.
+A name that a function builds as it runs is not followed, and the manual says so. A login with no second role, which could run plain checks, must now be given one.
 
 A cursor cannot leave the function, since it would then run with its reader's rights, and the function cannot declare columns that it does not know. JSON would change values, such as `t` to `true`. So it splits the text of each row, which holds each value as a client would get it.
 

@@ -233,6 +233,42 @@ class OwnChecksTest extends OnASharedServer {
     }
   }
 
+  /** The server plans the queries of such a function only as it runs. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "QUERY SELECT 1 WHERE current_user = 'postgres' | depend on who reads them",
+        "QUERY SELECT 1 FROM only_mine | depend on who reads them",
+        "QUERY SELECT 1 FROM information_schema.tables WHERE table_name = 'shut' | depend on who",
+        "QUERY EXECUTE 'SELECT 1 WHERE has_table_privilege(''shut'', ''SELECT'')' | depend on who",
+        "QUERY SELECT 1 FROM pg_stat_activity WHERE state = 'active' | needs pg_monitor"
+      })
+  void aCheckWhoseFunctionWouldSeeFewerRowsThanItsLoginIsRefusedUntilThatIsADefiner(
+      String returned, String cause) throws Exception {
+    server.execute(
+        """
+        CREATE TABLE IF NOT EXISTS shut (); GRANT SELECT ON shut TO postgres;
+        CREATE OR REPLACE VIEW only_mine AS SELECT WHERE current_user = 'postgres';
+        GRANT SELECT ON only_mine TO PUBLIC;
+        CREATE OR REPLACE FUNCTION faults() RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN RETURN %s; END $$;
+        ALTER FUNCTION faults OWNER TO postgres"""
+            .formatted(returned));
+
+    assertThatThrownBy(() -> rows("primary", "select faults()"))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(cause);
+    server.execute("ALTER FUNCTION faults SECURITY DEFINER");
+    assertThat(rows("primary", "select faults()").rows()).isNotEmpty();
+  }
+
+  @Test
+  void aChecksFunctionMayMentionRolesInCommentsAndMessages() throws Exception {
+    function("chatty", "/* no current_user here */ RAISE DEBUG 'see information_schema';");
+
+    assertThat(rows("primary", "select chatty()").rows()).hasSize(1);
+  }
+
   @Test
   void aCheckMayMentionRolesAndCommandsInItsText() {
     String text = "select id as \"USER\" from account where id::text in ('7', 'CURRENT_USER')";

@@ -14,8 +14,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.ServerErrorMessage;
 
@@ -43,16 +41,6 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
       UNION ALL SELECT inhparent::regclass::text FROM pg_inherits JOIN pg_class ON oid = inhrelid
         WHERE inhparent IN (TABLE locked) AND relispartition AND NOT inhdetachpending
           AND pg_partition_root(oid) IS DISTINCT FROM pg_partition_root(inhparent)""";
-
-  /** In a plan, what makes rows depend on the role, as in all of {@code information_schema}. */
-  private static final String ASKS_FOR_THE_ROLE =
-      "\\b(?:(?:CURRENT_)?USER\\b|CURRENT_ROLE\\b|(?:pg_has_role|has_\\w+_privilege)(?=\\())";
-
-  /** The functions behind the views that show other roles' sessions only to a monitor. */
-  private static final String NEEDS_A_MONITOR =
-      "\\bpg_stat_(?:get_(?:activity|backend_|progress_|wal_)\\w*|statements)(?=\\()";
-
-  private static final String QUOTED = "'[^']*+'|\"[^\"]*+\"";
 
   /** The class of errors about values, which planning can meet in a check that is valid. */
   private static final String DATA_EXCEPTION = "22";
@@ -92,7 +80,8 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
     function().open(connection, explain);
     Predicate<String> ofAValue = state -> state.startsWith(DATA_EXCEPTION);
     attempt(connection, text, 0, ofAValue);
-    requireSameForEveryRole(connection, attempt(connection, explain, Integer.MAX_VALUE, ofAValue));
+    String plan = attempt(connection, explain, Integer.MAX_VALUE, ofAValue).toString();
+    new RoleDependence(layout).requireNone(connection, text, plan);
     set(connection, Duration.ofSeconds(1));
     attempt(connection, text, CheckRows.MAX_ROWS + 1, state -> !state.equals(PostgresSetup.DENIED));
   }
@@ -111,32 +100,6 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
       Sql.execute(connection, "ROLLBACK TO attempt");
       return List.of();
     }
-  }
-
-  /**
-   * A check that finds no row passes. So one is refused if its plan, in which views are written
-   * out, shows that the role could be given fewer rows than its author sees.
-   */
-  private void requireSameForEveryRole(Connection connection, List<List<@Nullable String>> plan)
-      throws SQLException {
-    String words = plan.toString().replaceAll(QUOTED, "");
-    Optional<String> asks = find(ASKS_FOR_THE_ROLE, words);
-    if (asks.isPresent()) {
-      throw new IllegalArgumentException(
-          ("its rows depend on who reads them, through %s, and a check runs as the ledger's role."
-                  + " Read them in a SECURITY DEFINER function, or from the tables behind the view")
-              .formatted(asks.get()));
-    }
-    Optional<String> sessions = find(NEEDS_A_MONITOR, words);
-    String monitors = "SELECT 1 WHERE pg_has_role('pg_read_all_stats', 'USAGE')";
-    if (sessions.isPresent() && function().call(connection, monitors, 1).size() == 1) {
-      throw new SQLException(
-          "to get every row of " + sessions.get() + " it needs pg_monitor", PostgresSetup.DENIED);
-    }
-  }
-
-  private static Optional<String> find(String pattern, String text) {
-    return Pattern.compile(pattern).matcher(text).results().findFirst().map(MatchResult::group);
   }
 
   @Override
