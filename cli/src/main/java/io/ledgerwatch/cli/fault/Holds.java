@@ -6,6 +6,7 @@ import io.ledgerwatch.report.AppliedFault;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** Tells when each fault that has an {@code until} is over. One thread uses it. */
@@ -14,7 +15,7 @@ final class Holds {
   private final BiConsumer<Episode, String> ranOut;
 
   /** By episode, who led the store when it struck. */
-  private final Map<Integer, String> deposed = new HashMap<>();
+  private final Map<Integer, Vigils.Deposed> deposed = new HashMap<>();
 
   private final Map<Integer, Vigil> waits = new HashMap<>();
 
@@ -24,7 +25,7 @@ final class Holds {
     this.ranOut = ranOut;
   }
 
-  void strikes(Episode episode, String leader) {
+  void strikes(Episode episode, Vigils.Deposed leader) {
     if (episode.fault().until() == Plan.Until.LEADER_CHANGED) {
       deposed.put(episode.number(), leader);
     }
@@ -42,7 +43,8 @@ final class Holds {
                     // A launcher that takes a fault up knows only whom it struck.
                     : vigils.forSuccessorOf(
                         Objects.requireNonNullElse(
-                            deposed.remove(number), episode.nodes().get(0))));
+                            deposed.remove(number),
+                            new Vigils.Deposed(episode.nodes().get(0), Optional.empty()))));
     if (!vigil.isOver(nowMillis, committedMillis)) {
       if (!timeIsUp || vigil.lack().isEmpty()) {
         return false;

@@ -108,7 +108,11 @@ public final class Injector implements AutoCloseable {
     this.supervisor = supervisor;
     folder = supervisor.folder();
     schedule = new Schedule(plan.seed(), plan.faults(), topology);
-    leaders = new Leaders(store, runsCommands ? listener.led() : (node, at) -> {});
+    // Only on a user's own cluster can an address move to another server.
+    boolean notesServers =
+        !plan.store().endpoints().isEmpty()
+            && plan.faults().stream().anyMatch(fault -> fault.until() == Plan.Until.LEADER_CHANGED);
+    leaders = new Leaders(store, runsCommands ? listener.led() : (node, at) -> {}, notesServers);
     probation = new Probation(store);
     this.book = book;
     this.listener = listener;
@@ -438,7 +442,7 @@ public final class Injector implements AutoCloseable {
                   episode.seed());
           default -> episode.nodes();
         };
-    holds.strikes(episode, leader);
+    holds.strikes(episode, new Vigils.Deposed(leader, leaders.serverFoundBehind(leader)));
     // Once its standbys are held back, a leader is slow to find, or has stepped down.
     if (fault.target().equals(Plan.Fault.STORE_STANDBY)
         || (fault.followsStoreLeader() && episode.action() == Action.SLOW)) {

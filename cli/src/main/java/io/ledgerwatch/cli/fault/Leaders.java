@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -16,12 +17,18 @@ import java.util.function.BiConsumer;
 final class Leaders implements AutoCloseable {
   private final StoreControl store;
   private final BiConsumer<String, Instant> led;
+  private final boolean notesServers;
   private final ExecutorService threads = Executors.newCachedThreadPool(Threads.daemons("leader"));
   private final Executor later =
       CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, threads);
   private final Map<Integer, CompletableFuture<String>> questions = new HashMap<>();
 
-  Leaders(StoreControl store, BiConsumer<String, Instant> led) {
+  /** By member, the server at its address when a fault last found that member leading. */
+  private final Map<String, Optional<String>> servers = new ConcurrentHashMap<>();
+
+  /** {@code notesServers} if a fault may have to wait for another server at the same address. */
+  Leaders(StoreControl store, BiConsumer<String, Instant> led, boolean notesServers) {
+    this.notesServers = notesServers;
     this.led = led;
     this.store = store;
   }
@@ -50,6 +57,11 @@ final class Leaders implements AutoCloseable {
     return leader;
   }
 
+  /** The server that was at this member's address when {@link #askedFor} last gave the member. */
+  Optional<String> serverFoundBehind(String leader) {
+    return servers.getOrDefault(leader, Optional.empty());
+  }
+
   /** Drops an answer that is about to be out of date. */
   void forget(Episode episode) {
     questions.remove(episode.number());
@@ -61,7 +73,15 @@ final class Leaders implements AutoCloseable {
   }
 
   private CompletableFuture<String> ask(String set, Executor executor) {
-    return CompletableFuture.supplyAsync(() -> now(set).orElse(""), executor)
+    return CompletableFuture.supplyAsync(() -> nowWithItsServer(set), executor)
         .exceptionally(membersAreDown -> "");
+  }
+
+  private String nowWithItsServer(String set) {
+    Optional<String> leader = now(set);
+    if (notesServers) {
+      leader.ifPresent(member -> servers.put(member, store.serverBehind(member)));
+    }
+    return leader.orElse("");
   }
 }

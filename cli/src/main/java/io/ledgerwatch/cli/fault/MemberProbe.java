@@ -17,14 +17,6 @@ public interface MemberProbe extends StoreControl {
     return members.stream().filter(member -> life(member).isEmpty()).findFirst();
   }
 
-  /**
-   * Which server takes the writes at the leading member's address, if that can be told. A managed
-   * service keeps the address, and moves it to another server.
-   */
-  default Optional<String> serverBehind(String leader) {
-    return Optional.empty();
-  }
-
   /** Whether the plan lists just one address, as it does for a service that hides its servers. */
   default boolean hasOneEndpoint() {
     return false;

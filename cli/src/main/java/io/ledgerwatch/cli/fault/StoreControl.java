@@ -16,6 +16,14 @@ public interface StoreControl {
     return leader();
   }
 
+  /**
+   * Which server takes the writes at the leading member's address, if that can be told. A managed
+   * service keeps the address, and moves it to another server.
+   */
+  default Optional<String> serverBehind(String leader) {
+    return Optional.empty();
+  }
+
   /** Those that have a leader each. */
   default List<String> sets() {
     return List.of("");

@@ -25,6 +25,9 @@ final class Vigils implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool(Threads.daemons("vigil"));
   private volatile Set<String> excused = Set.of();
 
+  /** The member that led when a fault struck, and the server at its address, if that is known. */
+  record Deposed(String member, Optional<String> server) {}
+
   Vigils(
       Plan plan,
       Topology topology,
@@ -48,12 +51,20 @@ final class Vigils implements AutoCloseable {
     excused = nodes;
   }
 
-  Vigil forSuccessorOf(String leader) {
+  Vigil forSuccessorOf(Deposed leader) {
     return new Vigil(
-        () ->
-            Optional.of("no other member took the writes")
-                .filter(lack -> leaders.now(Servers.setOf(leader)).orElse(leader).equals(leader)),
+        () -> Optional.of("no other member took the writes").filter(lack -> !isReplaced(leader)),
         threads);
+  }
+
+  private boolean isReplaced(Deposed old) {
+    Optional<String> leader = leaders.now(Servers.setOf(old.member()));
+    if (!leader.equals(Optional.of(old.member()))) {
+      return leader.isPresent();
+    }
+    return old.server()
+        .flatMap(before -> store.serverBehind(old.member()).filter(now -> !now.equals(before)))
+        .isPresent();
   }
 
   Vigil forReadiness() {

@@ -44,6 +44,7 @@ class WaitingFaultsTest {
   private final List<Reason> unwell = new ArrayList<>();
   private final AtomicInteger questions = new AtomicInteger();
   private volatile String leader = "member-1";
+  private volatile String server = "the primary";
   private volatile Optional<String> ailment = Optional.empty();
   private boolean commits = true;
   private long now;
@@ -61,6 +62,11 @@ class WaitingFaultsTest {
 
     @Override
     public void failover(String old) {}
+
+    @Override
+    public Optional<String> serverBehind(String member) {
+      return Optional.of(server);
+    }
 
     @Override
     public Optional<String> life(String member) {
@@ -158,6 +164,21 @@ class WaitingFaultsTest {
     until(() -> injector.down().isEmpty());
     assertThat(dir.resolve("member-1")).doesNotExist();
     assertThat(injector.needsLoad()).isFalse();
+    assertThat(said).isEmpty();
+  }
+
+  @Test
+  void aHoldEndsOnceAnotherServerLeadsAtTheSameAddress() throws IOException {
+    start(
+        "slow = 'true'\nundo-slow = 'touch \"$LEDGERWATCH_RUN/undone\"'",
+        "at='0s', " + HOLD.replace("kill", "slow"));
+    until(() -> !applied.isEmpty());
+    askAgain();
+    assertThat(dir.resolve("undone")).doesNotExist();
+
+    server = "the standby";
+
+    until(() -> Files.exists(dir.resolve("undone")));
     assertThat(said).isEmpty();
   }
 
