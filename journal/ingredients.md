@@ -49,4 +49,4 @@ These are too few seeds for a rate of false alarms. The seeds were drawn from a 
 
 ## Table rewrites are left out for now
 
-The false alarm was a `damaged-row` on the former primary. That seed ran `VACUUM FULL` and `CLUSTER` every 5 s, and the primary was killed just after the first of them began. Started by hand afterwards, all three members had the same balances in the accused rows, and the right total. The check that failed was at 0/43D8518, just before the rewrite took its lock at 0/43D8E00. So the audit probably lacked part of that member's history across the rewrite and the failover. We have not found the cause, and removed both jobs until it is mended. Each was one statement: `VACUUM FULL {account}`, and `CLUSTER {account} USING account_pkey`.
+The false alarm was a `damaged-row` on the former primary. That seed ran `VACUUM FULL` and `CLUSTER` every 5 s, and the primary was killed just after the first of them began. Started by hand afterwards, all three members had the same balances in the accused rows, and the right total. We removed both jobs, and then [found and mended the cause](bugs/postgresql-listing-out-of-date.md). They stay out, because they often run within 100 ms of each other. If no reader lists the table's file between the two, a run with a failover is inconclusive. Each was one statement: `VACUUM FULL {account}`, and `CLUSTER {account} USING account_pkey`.

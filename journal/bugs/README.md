@@ -186,6 +186,7 @@ A store, library or system did not behave as assumed:
 - [An error was taken for an abort of the commits before it](postgresql-error-after-commit.md)
 - [A publication that was altered and put back gave a false finding](postgresql-publication-put-back.md)
 - [A table rewrite looked like a wrong read](postgresql-rewrite-under-snapshot.md)
+- [Two table rewrites after a failover looked like damaged rows](postgresql-listing-out-of-date.md)
 
 A legal case was not allowed for:
 

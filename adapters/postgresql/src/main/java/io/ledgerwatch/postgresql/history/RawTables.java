@@ -12,8 +12,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -23,6 +25,10 @@ import java.util.Set;
  *
  * <p>Only that commit shows that no unlisted file came between. So while it {@link #awaitsFiles},
  * what it gives is not to be trusted.
+ *
+ * <p>A listing may already be out of date at its place in the WAL, because a query shows a commit
+ * only some time after the commit's record, as when it waits for a standby. So a listing never
+ * displaces a file that came with a later listing.
  */
 final class RawTables {
   /** A file that has yet to take over, and the first listing that has it. */
@@ -37,6 +43,10 @@ final class RawTables {
   private final Deque<FileListing> later = new ArrayDeque<>();
   private final List<Coming> coming = new ArrayList<>();
   private final Set<TableFile> current = new HashSet<>();
+
+  /** For each file that has taken over, the place of the listing that it came with. */
+  private final Map<TableFile, Long> listedAt = new HashMap<>();
+
   private final SeenRows seen = new SeenRows();
 
   /** Whether {@code current} has all the tables, and not only those that have taken over. */
@@ -54,7 +64,8 @@ final class RawTables {
     newest = needed.get(needed.size() - 1).files;
     known = past > 0;
     List<TableFile> last = known ? needed.get(0).files : List.of();
-    become(last);
+    // These very objects are asked for at each write, and are found the soonest.
+    files.stream().filter(last::contains).forEach(current::add);
     for (FileListing listing : listings.subList(past, listings.size())) {
       later.add(listing);
       for (TableFile file : listing.files) {
@@ -105,7 +116,7 @@ final class RawTables {
       if (coming.stream().anyMatch(each -> each.listing.equals(listing))) {
         throw new NotPlain.LateStart("a table that got its file earlier");
       }
-      become(listing.files);
+      current.removeIf(file -> !listing.files.contains(file) && !cameAfter(file, listing));
     }
     if (lsn > after && !known) {
       throw new NotPlain.LateStart("tables that were made or altered since");
@@ -171,10 +182,8 @@ final class RawTables {
     return write.change();
   }
 
-  private void become(List<TableFile> listed) {
-    current.clear();
-    // These very objects are asked for at each write, and are found the soonest.
-    files.stream().filter(listed::contains).forEach(current::add);
+  private boolean cameAfter(TableFile file, FileListing listing) {
+    return listedAt.getOrDefault(file, 0L) > listing.seenAt;
   }
 
   /** A transfer that writes a coming file in place of the table shows that it has taken over. */
@@ -209,10 +218,14 @@ final class RawTables {
               .filter(file -> next.listing.files.stream().noneMatch(kept -> kept.oid == file.oid))
               .toList();
     }
-    old.forEach(current::remove);
-    current.add(next.file);
     coming.remove(next);
     known |= coming.stream().noneMatch(each -> each.listing.equals(next.listing));
+    if (old.stream().anyMatch(file -> cameAfter(file, next.listing))) {
+      return List.of();
+    }
+    old.forEach(current::remove);
+    current.add(next.file);
+    listedAt.put(next.file, next.listing.seenAt);
     return old;
   }
 
