@@ -25,3 +25,21 @@ Now there is one numbering, in which all such GTIDs count, and a process may onl
 | forget the earlier look, so that all processes agree | every declaration would then renumber commits under reads that are in flight, with no restart |
 | count each such GTID so heavily that the two numberings cannot meet | positions would overflow, or fall by as much at the next clone |
 | let an auditor write what it saw into the store | not built; it would also mend [a reset whose first file is purged](mariadb-reset-was-a-loss.md) |
+
+## Declared numbers of a known origin, and a restart
+
+A process that starts after such a declaration counts the declared GTIDs, so the member's commits get new versions. We expected that to accuse a sound store, and staged it on MySQL 8.4.2. Each run loaded a member with `mysqldump`, and then declared GTIDs of the first source on that member.
+
+| member | GTIDs | restarted afterwards | verdict |
+|---|---|---|---|
+| the replica | 3 | the only auditor | inconclusive, as the worker node still refused; one read also stayed unsettled |
+| the replica | 3, and 500 | the auditor and the worker node | pass, both times |
+| the replica | 30, and 3 | three auditors and the worker node, one after another | pass, both times |
+| the replica, promoted before the declaration | 30 | the auditor and the worker node | pass |
+| the only server | 30 | the auditor and the worker node | inconclusive, as the reload took unread history with it |
+
+No run had a finding. A MySQL member's history token is the count of GTIDs that came before its binlog, so new versions always come with a new token. The audit then treats the member as rebuilt, and finds its heartbeats again. A process that knew the old versions refuses the member, also for changes that it has cached, so it cannot mix the two numberings.
+
+`gtidsThatAreDeclaredAfterADumpNeverGiveOneHistoryTwoNumberings` holds both properties on real servers. It fails if the token is made constant, and if the refusal is taken out.
+
+We also considered testing by number wherever another member's binlog goes back to the run's start. It was not built, since it would have turned the five passes into inconclusive runs.

@@ -3,6 +3,9 @@ package io.ledgerwatch.mariadb;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.mariadb.cluster.TendedCluster;
 import io.ledgerwatch.mariadb.server.Database;
@@ -15,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -124,6 +128,59 @@ class MysqlReplicasTest extends LedgersOnServers {
     assertThat(store.state("replica-1").join().history()).isEqualTo(history);
     String second = sql(0, EDIT);
     assertThat(history(1, before)).containsExactly(first + " 100 101", second + " 101 102");
+  }
+
+  /**
+   * A process that starts after the declaration cannot tell those GTIDs from the dump's, and counts
+   * them. The audit finds its heartbeats again under a new history token, so it is enough that the
+   * token changes, and that no process goes on with the old positions.
+   */
+  @Test
+  void gtidsThatAreDeclaredAfterADumpNeverGiveOneHistoryTwoNumberings() throws Exception {
+    try {
+      cluster.untended(this::declareGtidsOfTheSourceAfterADump);
+    } finally {
+      cluster.wipe(1);
+      cluster.start(1);
+      cluster.awaitWell();
+    }
+  }
+
+  private boolean declareGtidsOfTheSourceAfterADump() {
+    sql(0, EDIT);
+    newest(1);
+    sql(
+        1,
+        "STOP REPLICA SQL_THREAD",
+        "SET @dumped = @@global.gtid_executed",
+        "RESET BINARY LOGS AND GTIDS",
+        "SET GLOBAL gtid_purged = @dumped",
+        "START REPLICA SQL_THREAD");
+    String first = sql(0, EDIT);
+    newest(1);
+    CopyState loaded = store.state("replica-1").join();
+    assertThat(history(1, loaded.historyStart())).containsExactly(first + " 101 102");
+
+    String source = first.substring(0, first.indexOf(':'));
+    sql(1, "SET GLOBAL gtid_purged = '+" + source + ":900001-900003'", "FLUSH LOCAL BINARY LOGS");
+    long start = loaded.historyStart();
+    RowHistory cached = store.history().orElseThrow();
+    assertThat(
+            List.of(
+                store.newest("replica-1"),
+                store.state("replica-1"),
+                cached.changes("replica-1", KeyRange.ALL, start, start + 1, page -> {})))
+        .allSatisfy(
+            answer -> assertThatThrownBy(answer::join).hasMessageContaining("cannot be numbered"));
+
+    store.close();
+    store = adapter.open(settings);
+    String second = sql(0, EDIT);
+    CopyState renumbered = store.state("replica-1").join();
+    assertThat(renumbered.history()).isNotEqualTo(loaded.history());
+    assertThat(history(1, renumbered.historyStart()))
+        .containsExactly(first + " 101 102", second + " 102 103");
+    return true;
   }
 
   @Test
