@@ -8,6 +8,7 @@ import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -64,6 +65,18 @@ class RestoredFollowerSimulationTest {
         .containsKey("named");
   }
 
+  @Test
+  @KnownIssue(
+      value = "the audit looks for the follower's next heartbeat only above its former position",
+      failsWith = "(?s)not one entry.*INCONCLUSIVE.*closing-incomplete.*waited for follower")
+  void aRestoreIsFoundThoughTheRunEndsBeforeTheFollowerReachesItsFormerPosition() {
+    Schedules.requireAllHold(
+        1,
+        Schedules.where(
+            seed -> new Restore(seed, 15_000, 5000),
+            one -> one.modes.equals(Set.of(Mode.DOWNSTREAM))));
+  }
+
   private static final class Restore extends RunSchedule {
     private final long atMillis;
     private boolean lags;
@@ -71,13 +84,17 @@ class RestoredFollowerSimulationTest {
     private long backup;
 
     Restore(long seed, long atMillis) {
+      this(seed, atMillis, 22_000);
+    }
+
+    Restore(long seed, long atMillis, long millisLeft) {
       super(
           seed,
           false,
           drawn ->
               Specs.lasting(
                   Specs.of(new Bank(seed, 400, 400_000, 0, 5), 2, 40, 2, 1, 2),
-                  Duration.ofMillis(atMillis + 22_000)));
+                  Duration.ofMillis(atMillis + millisLeft)));
       this.atMillis = atMillis;
       troubled = false;
     }
