@@ -42,6 +42,13 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <!-- A database that has no bundled dialect, and whose driver lacks optional parts of JDBC. -->
+    <dependency>
+      <groupId>org.hsqldb</groupId>
+      <artifactId>hsqldb</artifactId>
+      <version>2.7.4</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

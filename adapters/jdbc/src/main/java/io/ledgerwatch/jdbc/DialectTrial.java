@@ -1,8 +1,10 @@
 package io.ledgerwatch.jdbc;
 
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.Style;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -30,7 +32,12 @@ record DialectTrial(JdbcServer writer, JournalTables tables) {
 
   /** It needs the run's new tables, and leaves them empty. */
   void run() {
-    requireAll(List.of(this::requireRisingIds, this::requireStillSnapshot, this::requireLock));
+    requireAll(
+        List.of(
+            this::requireRisingIds,
+            this::requireStillSnapshot,
+            this::requireLock,
+            this::requireWrites));
     writer.run(
         JdbcServer.USUAL,
         connection ->
@@ -65,6 +72,31 @@ record DialectTrial(JdbcServer writer, JournalTables tables) {
 
   private void requireLock() {
     writer.call(JdbcServer.USUAL, connection -> Sql.text(connection, tables.lockAccount(), 0L));
+  }
+
+  /** During a run, a write that fails is only counted, and the database's reason is not shown. */
+  private void requireWrites() {
+    try {
+      writer.run(JdbcServer.USUAL, this::writeAndRollBack);
+    } catch (StoreException e) {
+      throw new IllegalArgumentException(
+          "a trial write to the run's new tables failed on " + e.getMessage(), e);
+    }
+  }
+
+  private void writeAndRollBack(Connection connection) throws SQLException {
+    RowWrites writes = new RowWrites(tables, Style.CONDITIONAL);
+    byte[] largest = RowImages.bytes(Long.MAX_VALUE);
+    byte[] smallest = RowImages.bytes(0);
+    for (SqlTable table : SqlTable.values()) {
+      writes.write(connection, table.key(0), null, largest);
+      writes.write(connection, table.key(0), largest, smallest);
+      writes.write(connection, table.key(0), smallest, null);
+    }
+    JournalHistory history = new JournalHistory(tables);
+    history.begin(connection);
+    history.cut(connection, List.of());
+    connection.rollback();
   }
 
   private void insert(Connections session, String body) {

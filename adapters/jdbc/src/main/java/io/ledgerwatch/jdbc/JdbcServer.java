@@ -7,6 +7,7 @@ import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -112,8 +113,13 @@ final class JdbcServer implements AutoCloseable {
     }
   }
 
+  /** Limits how long the server may be silent, if the driver has that optional part of JDBC. */
   static void limit(Connection connection, Duration silence) throws SQLException {
-    connection.setNetworkTimeout(Runnable::run, (int) silence.toMillis());
+    try {
+      connection.setNetworkTimeout(Runnable::run, (int) silence.toMillis());
+    } catch (SQLFeatureNotSupportedException e) {
+      // A call then waits until the server answers, or until the driver's own limit is reached.
+    }
   }
 
   boolean isWritable(Connection connection) throws SQLException {
@@ -178,6 +184,7 @@ final class JdbcServer implements AutoCloseable {
       for (String key : sessionKeys) {
         execute(connection, key);
       }
+      ask(connection, "identity"); // The pool asks this next, and could not name the key.
       return connection;
     } catch (SQLException e) {
       Connections.discard(connection);

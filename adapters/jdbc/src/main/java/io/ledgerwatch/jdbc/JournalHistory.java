@@ -60,7 +60,9 @@ record JournalHistory(JournalTables tables) {
         delete.setLong(1, entry.id);
         delete.addBatch();
       }
-      delete.executeBatch();
+      if (!entries.isEmpty()) { // Some drivers refuse an empty batch.
+        delete.executeBatch();
+      }
     }
     List<String> lines =
         Stream.concat(entries.stream().map(Entry::body), Stream.of(RowImages.encode(heartbeat)))

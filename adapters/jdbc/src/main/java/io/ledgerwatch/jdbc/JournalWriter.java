@@ -173,6 +173,9 @@ final class JournalWriter implements AutoCloseable {
     String query = "SELECT id FROM " + cluster.tables().name(table) + " WHERE id BETWEEN ? AND ?";
     Set<Long> present =
         new HashSet<>(Sql.list(connection, row -> row.getLong(1), query, first, last));
+    if (present.size() == last - first + 1) {
+      return; // Some drivers refuse an empty batch.
+    }
     try (PreparedStatement insert = connection.prepareStatement(writes.insert(table))) {
       for (long id = first; id <= last; id++) {
         if (!present.contains(id)) {

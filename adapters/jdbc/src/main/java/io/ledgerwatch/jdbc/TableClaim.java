@@ -11,8 +11,8 @@ import java.util.UUID;
 
 /**
  * Makes, holds and removes a run's tables. They count as Ledgerwatch's only beside the table {@code
- * ledgerwatch_owner}, which is made first and dropped last. Its one row stands from a claim to its
- * release, so of two runs only one can hold the tables.
+ * ledgerwatch_owner}, which is made first and dropped last. Its row 0 stands from a claim to its
+ * release, so of two runs only one can hold the tables. It has a row 1 if a run made the schema.
  */
 final class TableClaim {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
@@ -49,7 +49,8 @@ final class TableClaim {
           JdbcServer.SLOW,
           connection -> {
             new JournalHistory(tables).begin(connection);
-            Sql.update(connection, "UPDATE " + owner + " SET body = ?", holder + " ready");
+            Sql.update(
+                connection, "UPDATE " + owner + " SET body = ? WHERE id = 0", holder + " ready");
           });
       cluster.servers().forEach(server -> awaitOn(server, holder + " ready"));
     } catch (RuntimeException e) {
@@ -88,6 +89,9 @@ final class TableClaim {
     String schemaFailure = attempt("create_schema");
     try {
       execute(tables.create(JournalTables.OWNER));
+      if (schemaFailure.isEmpty()) {
+        execute("INSERT INTO " + owner + " (id, body) VALUES (1, 'a run made the schema')");
+      }
     } catch (StoreException e) {
       throw new IllegalArgumentException(
           "cannot make the table %s: %s%s".formatted(owner, e.getMessage(), schemaFailure), e);
@@ -128,7 +132,8 @@ final class TableClaim {
 
   private Optional<String> holderOn(JdbcServer server) {
     return server.call(
-        JdbcServer.USUAL, connection -> Sql.text(connection, "SELECT body FROM " + owner));
+        JdbcServer.USUAL,
+        connection -> Sql.text(connection, "SELECT body FROM " + owner + " WHERE id = 0"));
   }
 
   private void requireQuiet() {
@@ -156,8 +161,14 @@ final class TableClaim {
 
   private void dropAll() {
     dropData();
+    Optional<String> madeSchema =
+        writer.call(
+            JdbcServer.SLOW,
+            connection -> Sql.text(connection, "SELECT body FROM " + owner + " WHERE id = 1"));
     execute("DROP TABLE " + owner);
-    attempt("drop_schema"); // It stays if it holds anything else.
+    if (madeSchema.isPresent()) {
+      attempt("drop_schema"); // It stays if it holds anything else.
+    }
   }
 
   private void dropData() {
