@@ -13,6 +13,7 @@ import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.Downstream;
+import io.ledgerwatch.jdbc.JournalVariant;
 import io.ledgerwatch.mariadb.binlog.Binlog;
 import io.ledgerwatch.mariadb.binlog.BinlogFeed;
 import io.ledgerwatch.mariadb.binlog.StartingColumns;
@@ -162,6 +163,7 @@ abstract class BinlogAdapter implements StoreAdapter {
       NodeSettings node = nodes.get(servers.indexOf(server));
       warnings.addAll(node.check(needs));
       refusing(
+          JournalVariant.ADVICE,
           () ->
               server.once(
                   DDL_LIMIT,
@@ -170,7 +172,7 @@ abstract class BinlogAdapter implements StoreAdapter {
                     return MariaRoom.require(
                         server, connection, MariaRoom.neededOnNode(server, needs));
                   }));
-      refusing(() -> tryReading(settings, server));
+      refusing(JournalVariant.ADVICE, () -> tryReading(settings, server));
     }
     warnings.addAll(refusing(() -> arrangement(settings).check(nodes)));
     first(settings).pooler().ifPresent(pooler -> requireLeadsHere(settings, pooler));
@@ -472,11 +474,15 @@ abstract class BinlogAdapter implements StoreAdapter {
   }
 
   private <T> T refusing(Supplier<T> step) {
+    return refusing("", step);
+  }
+
+  private <T> T refusing(String advice, Supplier<T> step) {
     try {
       return step.get();
     } catch (StoreException e) {
       throw new IllegalArgumentException(
-          "cannot use " + product.title() + ": " + MariaServer.withoutUser(e));
+          "cannot use " + product.title() + ": " + MariaServer.withoutUser(e) + advice);
     }
   }
 }

@@ -63,6 +63,13 @@ class JournalRunsIT {
     visitor.run("store.options.journal=true").expect(0);
   }
 
+  @Test
+  void theRefusalOfALoginThatMayNotReadTheBinlogNamesTheJournal() throws Exception {
+    start("mariadb", "mariadb");
+    assertThat(visitor.doctor(2, "store.options.replication=async"))
+        .contains("Access denied", "store.options.journal = true");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"postgresql", "mariadb"})
   void aThrowawayClusterPassesWhileItsPrimaryIsKilled(String kind) throws Exception {
