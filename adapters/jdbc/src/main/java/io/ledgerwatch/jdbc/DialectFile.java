@@ -137,6 +137,8 @@ public final class DialectFile {
       file.load(new StringReader(text));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } catch (IllegalArgumentException malformedEscape) {
+      throw refusal("write each backslash twice, as a single one begins an escape");
     }
     Map<String, String> pairs = new TreeMap<>();
     file.stringPropertyNames().forEach(key -> pairs.put(key, file.getProperty(key).strip()));

@@ -41,6 +41,7 @@ class SqlAdapterTest {
         "snapshot = BEGIN | the key snapshot is unknown; there are: begin_snapshot",
         "extends = oracle | extends must be one of",
         "writable =       | the key writable may not be empty",
+        "url = C:\\users   | store.options.dialect: write each backslash twice",
         "table = {table}  | must hold both {prefix} and {table}",
       })
   void aBadDialectFileIsRefusedByItsKey(String line, String refusal) throws IOException {
