@@ -18,4 +18,13 @@ All four accused accounts were written in the 118 changes that had been left out
 Wrong guesses: we first searched the history just before the version of the failed check, where the first rewrite began. The `xmin` of the accused rows showed that they were written 26 s later, on the next primary.
 We also suspected a snapshot that was read across a rewrite, but a snapshot locks the tables first.
 
-Test: `RawTablesTest`.
+## A rerun stalled for another reason
+
+In a rerun of the plan, every stream from the run's slot failed with `could not map filenode`, and the readers tried that slot again without end.
+The slot still claimed the old rows of `pg_class`, but the WAL shows that the server had pruned them. Patroni had just dropped the slot, and it was copied back from a reader's temporary slot at about the time when that reader left.
+We suspect that the server protects no rows while it copies a slot that is being dropped, but we have not shown that.
+A slot that fails in this way is now dropped, like one whose WAL is gone, and the raw WAL gives its commits.
+
+Still open: that rerun also had a file that no reader had listed, 15 s after the promotion. The raw reader gives nothing until it has seen every listed file take over, so such a file also blocks earlier commits, and the run is inconclusive.
+
+Tests: `RawTablesTest` and `PrunedCatalogTest`.

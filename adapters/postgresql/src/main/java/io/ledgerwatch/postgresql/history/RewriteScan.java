@@ -71,7 +71,17 @@ final class RewriteScan {
     String copy = slot + "_" + Long.toHexString(ThreadLocalRandom.current().nextLong());
     String copying =
         "SELECT lsn::text FROM pg_copy_logical_replication_slot(?, ?, true, 'test_decoding')";
-    String start = Sql.text(connection, copying, slot, copy).orElseThrow();
+    long start = Lsn.parse(Sql.text(connection, copying, slot, copy).orElseThrow());
+    try {
+      return decode(server, connection, copy, start);
+    } catch (SQLException e) {
+      Slot.of(server.layout()).dropIfUnreadable(server, start, e);
+      throw e;
+    }
+  }
+
+  private static Result decode(
+      PostgresServer server, Connection connection, String copy, long start) throws SQLException {
     String end = Sql.text(connection, "SELECT pg_current_wal_flush_lsn()::text").orElseThrow();
     String schema =
         Sql.text(connection, "SELECT quote_ident(?) || '.'", server.layout().schema())
@@ -100,7 +110,7 @@ final class RewriteScan {
       commits.put(commitRecord(server, connection, commit.getKey()), commit.getValue());
     }
     Sql.text(connection, "SELECT pg_drop_replication_slot(?)", copy);
-    return new Result(Lsn.parse(start), Lsn.parse(end) - 1, commits);
+    return new Result(start, Lsn.parse(end) - 1, commits);
   }
 
   private static List<Followed> tables(PostgresServer server, Connection connection)

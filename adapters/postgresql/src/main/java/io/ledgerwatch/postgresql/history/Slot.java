@@ -28,6 +28,7 @@ public record Slot(String name) {
   private static final Duration MAKING = Duration.ofMinutes(10);
 
   private static final String UNDEFINED_FILE = "58P01";
+  private static final String INTERNAL_ERROR = "XX000";
   private static final String BEGAN = ", first from ";
 
   /** Temporary slots that are named after it: the readers' copies, and one that is being made. */
@@ -197,19 +198,29 @@ public record Slot(String name) {
 
   /** A file is missing, or the sender finds no record where the slot says that one begins. */
   static boolean walIsGone(SQLException failure) {
+    return UNDEFINED_FILE.equals(failure.getSQLState()) || isRaisedIn("XLogSendLogical", failure);
+  }
+
+  /** The decoder finds no table for a change, as the table's old row in the catalog is gone. */
+  private static boolean catalogIsGone(SQLException failure) {
+    return INTERNAL_ERROR.equals(failure.getSQLState())
+        && isRaisedIn("ReorderBufferProcessTXN", failure);
+  }
+
+  private static boolean isRaisedIn(String routine, SQLException failure) {
     ServerErrorMessage said =
         failure instanceof PSQLException own ? own.getServerErrorMessage() : null;
-    return UNDEFINED_FILE.equals(failure.getSQLState())
-        || (said != null && "XLogSendLogical".equals(said.getRoutine()));
+    return said != null && routine.equals(said.getRoutine());
   }
 
   /**
    * Takes the failure of a read from the slot, which then had this {@link #start}. After {@code
    * pg_resetwal}, or a restore without the old WAL, the server lists a slot as sound though its WAL
-   * is gone. Only reading shows that, and the slot is dropped, so that {@link #ensure} replaces it.
+   * is gone. It does the same with a slot whose old catalog rows have been removed. Only reading
+   * shows that, and the slot is dropped, so that {@link #ensure} replaces it.
    */
-  void dropIfWalIsGone(PostgresServer server, long start, SQLException failure) {
-    if (walIsGone(failure)) {
+  void dropIfUnreadable(PostgresServer server, long start, SQLException failure) {
+    if (walIsGone(failure) || catalogIsGone(failure)) {
       // Another reader may have replaced it already.
       String drop =
           "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"

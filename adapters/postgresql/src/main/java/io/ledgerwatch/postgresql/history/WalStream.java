@@ -107,7 +107,7 @@ final class WalStream implements Feed {
         }
       }
     } catch (SQLException e) {
-      Slot.of(server.layout()).dropIfWalIsGone(server, slotStart, e);
+      Slot.of(server.layout()).dropIfUnreadable(server, slotStart, e);
       throw server.reads().failed(e);
     }
   }
