@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.RunClock;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -144,6 +145,14 @@ class ReadingTest {
     assertThat(ofAMinute(withdrawn(1001)).shortfall()).isPresent();
     assertThat(ofAMinute(withdrawn(999)).passedOver()).isEmpty();
     assertThat(ofAMinute(withdrawn(1000)).passedOver()).hasSize(1);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "only the leader that ends the load asks whether readers kept up",
+      failsWith = "the doubts of the verdict")
+  void timeThatIsWithdrawnAfterTheLoadHasEndedBarsAPass() {
+    assertThat(doubts(60_000, withdrawn(30_000))).as("the doubts of the verdict").isNotEmpty();
   }
 
   @Test

@@ -35,6 +35,15 @@ class BorrowersOwnFaultSimulationTest {
   }
 
   @Test
+  void aBorrowerThatDropsALegAndThenSkipsACommitGetsAnEntryForEach() {
+    Schedules.requireAllHold(
+        4,
+        Schedules.where(
+            seed -> new TwoOfItsOwn(-seed),
+            one -> one.modes.equals(Set.of(Mode.DOWNSTREAM, Mode.BORROWED))));
+  }
+
+  @Test
   void aSoundBorrowerIsNotBlamedForItsLendersWrongRow() {
     Schedules.requireAllHold(8, seed -> new LendersFault(-seed));
   }
@@ -77,6 +86,32 @@ class BorrowersOwnFaultSimulationTest {
           Stream.of(Bug.values()).filter(bug -> bug.place() != Bug.Place.STORE).toList();
       Plant plant = draw(ofOneCopy, List.of("primary"), world.chance(0.5) ? 50 : 1);
       underLoad(300, 6000, () -> arm(plant));
+    }
+  }
+
+  /** The bank is so large that the wrong row is not written again, so neither bug is excused. */
+  private static final class TwoOfItsOwn extends BugSchedule {
+    TwoOfItsOwn(long seed) {
+      super(seed, drawn -> Specs.of(new Bank(1, 20_000, 20_000_000, 0, 5), 2, 40, 2, 1, 2));
+      troubled = false;
+      reading = false;
+    }
+
+    @Override
+    void plan() {
+      underLoad(1000, 1100, () -> arm(new Plant(Bug.TORN_REPLICATION, "follower", 1)));
+      underLoad(1200, 1600, () -> arm(new Plant(Bug.SKIPPED_ENTRY, "follower", 1)));
+    }
+
+    @Override
+    boolean mayGoUnseen(Plant plant) {
+      return false;
+    }
+
+    @Override
+    void judge(RunState report) {
+      assertThat(plants).hasSize(2).allMatch(Plant::hasStruck);
+      super.judge(report);
     }
   }
 

@@ -14,6 +14,7 @@ import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Commit;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -81,17 +82,38 @@ class CellSimulationTest {
 
   @Test
   void aStoreThatGoesBackFailsWithWhatEveryCellLost() {
-    assertThat(
-            Schedules.requireAllHold(
-                10,
-                seed ->
-                    new LossSchedule(seed, CellSimulationTest::inCells) {
-                      @Override
-                      Store connect(SimNode node) {
-                        return wide(super.connect(node), spec);
-                      }
-                    }))
+    assertThat(Schedules.requireAllHold(10, LossInCells::new))
         .containsKeys("loss named", "loss counted exactly");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a loss is called a lower bound, though only one log node has restarted",
+      failsWith = "the count is called exact")
+  void aLossIsCountedExactlyAfterOneLogNodeWasCutOffAndToreAWrite() {
+    Schedules.requireStillHold(
+        seed ->
+            new LossInCells(seed) {
+              @Override
+              void judge(RunState report) {
+                super.judge(report);
+                assertThat(report.findings().get(0).lost().exact())
+                    .as("the count is called exact")
+                    .isTrue();
+              }
+            },
+        7);
+  }
+
+  private static class LossInCells extends LossSchedule {
+    LossInCells(long seed) {
+      super(seed, CellSimulationTest::inCells);
+    }
+
+    @Override
+    Store connect(SimNode node) {
+      return wide(super.connect(node), spec);
+    }
   }
 
   @Test

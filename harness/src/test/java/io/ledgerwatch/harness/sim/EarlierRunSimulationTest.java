@@ -11,6 +11,7 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.SimCopy;
+import io.ledgerwatch.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** The whole store goes back to a backup that has the rows of a longer, earlier run. */
@@ -29,6 +30,21 @@ class EarlierRunSimulationTest {
   @Test
   void ifBothRunsDrewTheSameEpochTheVerifiedTransfersAreCountedAsLost() {
     Schedules.requireAllHold(3, Schedules.withNoMode(SameEpoch::new));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "the slots are ignored, and the log is not asked for the first acknowledged transfer",
+      failsWith = "wrong commit; lost \\d+ to \\d+ from")
+  void ifBothRunsDrewTheSameEpochTheFirstLostTransferIsNamedAndAllAreCounted() {
+    Schedules.requireAllHold(
+        1,
+        Schedules.withNoMode(
+            seed -> {
+              Restore run = new Restore(seed);
+              run.epochs = EpochRange.ALL;
+              return run;
+            }));
   }
 
   private static final class SameEpoch extends Restore {

@@ -18,12 +18,14 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.sim.store.Mode;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -36,9 +38,17 @@ class MadeUpReadsSimulationTest {
   private interface Lie extends BiFunction<Long, String, String> {}
 
   private enum Told {
-    IN_FRESH_READS,
-    IN_READS_THAT_MAY_BE_STALE,
-    IN_A_REPLICAS_SNAPSHOTS
+    IN_FRESH_READS(null),
+    IN_READS_THAT_MAY_BE_STALE(null),
+    IN_A_REPLICAS_SNAPSHOTS("replica-1"),
+    IN_A_FOLLOWERS_SNAPSHOTS("follower");
+
+    /** The copy whose snapshots lie, if any do. */
+    private final @Nullable String copy;
+
+    Told(@Nullable String copy) {
+      this.copy = copy;
+    }
   }
 
   @Test
@@ -75,6 +85,21 @@ class MadeUpReadsSimulationTest {
         3);
   }
 
+  @Test
+  @KnownIssue(
+      value = "a balance in a follower's snapshot is doubted only if its account then rests",
+      failsWith = "found \\[].*PASS")
+  void aMadeUpBalanceInAFollowersSnapshotFailsTheRunThoughEveryAccountKeepsChanging() {
+    Schedules.requireStillHold(
+        Schedules.withModes(
+            seed ->
+                new Lying(seed, Told.IN_A_FOLLOWERS_SNAPSHOTS, MadeUpReadsSimulationTest::tooHigh),
+            Mode.DOWNSTREAM),
+        10,
+        12,
+        18);
+  }
+
   private static void playWithWrongBalances(Told where) {
     play(where, MadeUpReadsSimulationTest::tooHigh);
   }
@@ -96,7 +121,7 @@ class MadeUpReadsSimulationTest {
 
   @ParameterizedTest
   @NullSource
-  @ValueSource(strings = "999999999999")
+  @ValueSource(strings = {"999999999999", "-5"})
   void anAccountBesideItsReceiptHasAPossibleBalance(String shown) {
     play(Told.IN_A_REPLICAS_SNAPSHOTS, (key, value) -> Text.isAccount(key) ? shown : value);
   }
@@ -168,8 +193,7 @@ class MadeUpReadsSimulationTest {
         @Override
         public CompletableFuture<LatestRows> readLatest(long[] keys) {
           return super.readLatest(keys)
-              .thenApply(
-                  read -> where == Told.IN_A_REPLICAS_SNAPSHOTS ? read : shown(node, keys, read));
+              .thenApply(read -> where.copy != null ? read : shown(node, keys, read));
         }
 
         @Override
@@ -179,11 +203,7 @@ class MadeUpReadsSimulationTest {
               copy ->
                   inner
                       .open(copy)
-                      .thenApply(
-                          open ->
-                              where == Told.IN_A_REPLICAS_SNAPSHOTS && copy.equals("replica-1")
-                                  ? struck(node, open)
-                                  : open));
+                      .thenApply(open -> copy.equals(where.copy) ? struck(node, open) : open));
         }
       };
     }

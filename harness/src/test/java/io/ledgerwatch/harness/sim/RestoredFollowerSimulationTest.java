@@ -77,9 +77,27 @@ class RestoredFollowerSimulationTest {
             one -> one.modes.equals(Set.of(Mode.DOWNSTREAM))));
   }
 
+  @Test
+  @KnownIssue(
+      value = "the bounds begin where the follower was last verified, though it went further back",
+      failsWith = "wrong commit; the first lost transfer(?s:.*)follower: commit null")
+  void theBoundsHoldTheFirstLostTransferIfNeitherSlotsNorHistoryShowIt() {
+    Schedules.requireAllHold(
+        1,
+        Schedules.where(
+            seed -> {
+              Restore run = new Restore(seed, 5000);
+              run.lags = true;
+              run.dropsHistory = true;
+              return run;
+            },
+            one -> one.modes.equals(Set.of(Mode.DOWNSTREAM))));
+  }
+
   private static final class Restore extends RunSchedule {
     private final long atMillis;
     private boolean lags;
+    private boolean dropsHistory;
     private long backupMillis = 1000;
     private long backup;
 
@@ -113,6 +131,9 @@ class RestoredFollowerSimulationTest {
           () -> {
             follower.restoreTo(backup);
             follower.stall(lags ? 20_000 * World.MILLISECOND : 0);
+            if (dropsHistory) {
+              world.after(20_000 * World.MILLISECOND, follower::collectAll);
+            }
           });
     }
 

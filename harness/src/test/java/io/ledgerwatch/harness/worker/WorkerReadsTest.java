@@ -177,6 +177,22 @@ class WorkerReadsTest {
     assertFound(How.LATER_READ, "replica-1");
   }
 
+  /** A ledger may have stored an overdraft, so only the audit can call such a read wrong. */
+  @Test
+  void aNegativeBalanceThatAMemberGivesForAMomentStaysASuspicion() {
+    startWithNoPast();
+    store.garble =
+        (key, value) ->
+            Keys.table(key) == Keys.ACCOUNTS
+                ? ("-1" + new String(value, US_ASCII)).getBytes(US_ASCII)
+                : value;
+    run(200);
+    store.garble = (key, value) -> value;
+    run(500);
+
+    assertThat(book.saved().open()).isNotEmpty();
+  }
+
   @Test
   void aMemberMustNotGoBackWhileItKeepsAnswering() {
     startWithNoPast();
