@@ -27,4 +27,6 @@ A slot that fails in this way is now dropped, like one whose WAL is gone, and th
 
 Still open: that rerun also had a file that no reader had listed, 15 s after the promotion. The raw reader gives nothing until it has seen every listed file take over, so such a file also blocks earlier commits, and the run is inconclusive.
 
+With both fixes, the plan passed in two of three runs. The other met a file that nobody had listed. It accused no copy, but had not ended after more than two minutes in its close, when we stopped it.
+
 Tests: `RawTablesTest` and `PrunedCatalogTest`.
