@@ -28,6 +28,8 @@ class PatroniIT {
   private static final Pattern RECORD =
       Pattern.compile("tx: +([0-9]+), lsn: (\\S+), .* desc: (\\w+)(.*)");
 
+  private static final long SEGMENT_BYTES = 16 << 20;
+
   @TempDir Path dir;
 
   @BeforeEach
@@ -165,18 +167,30 @@ class PatroniIT {
     return Program.start(dir, waldump, "-p", folder, "-t", "2", "-s", lsn).expect(1);
   }
 
-  /** The commits in the copied WAL that changed an account. */
+  /**
+   * The commits in the copied WAL from a position on that changed an account. Their changes may
+   * come before that position, so the WAL is read from the start of its segment.
+   */
   private List<String> transfersAfter(String lsn, String accounts) throws Exception {
-    Matcher record = RECORD.matcher(walAfter(lsn, "wal"));
+    long segment = position(lsn) & -SEGMENT_BYTES;
+    Matcher record =
+        RECORD.matcher(walAfter("%X/%X".formatted(segment >>> 32, (int) segment), "wal"));
     Set<String> transfers = new HashSet<>();
     List<String> commits = new ArrayList<>();
     while (record.find()) {
       if (record.group(3).endsWith("UPDATE") && record.group(4).contains("/" + accounts + " ")) {
         transfers.add(record.group(1));
-      } else if (record.group(3).equals("COMMIT") && transfers.contains(record.group(1))) {
+      } else if (record.group(3).equals("COMMIT")
+          && transfers.contains(record.group(1))
+          && position(record.group(2)) >= position(lsn)) {
         commits.add(record.group(2));
       }
     }
     return commits;
+  }
+
+  private static long position(String lsn) {
+    String[] halves = lsn.split("/", -1);
+    return Long.parseLong(halves[0], 16) << 32 | Long.parseLong(halves[1], 16);
   }
 }
