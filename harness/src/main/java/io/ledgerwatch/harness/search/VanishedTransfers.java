@@ -18,8 +18,8 @@ import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.TalliedRead;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
-import io.ledgerwatch.harness.search.EarlierSlots.Slots;
 import io.ledgerwatch.harness.search.LossCount.Found;
+import io.ledgerwatch.harness.search.OverwrittenSlots.Slots;
 import io.ledgerwatch.harness.search.SlotReader.Due;
 import java.util.Arrays;
 import java.util.Collections;
@@ -206,7 +206,7 @@ final class VanishedTransfers {
 
   private CompletableFuture<Optional<Exhibit.Vanished>> searchEarlier(
       Present now, Due due, long wrongAt) {
-    return new EarlierSlots(source, copy, now, wrongAt)
+    return new OverwrittenSlots(source, copy, now, wrongAt)
         .read()
         .thenComposeAsync(
             earlier ->

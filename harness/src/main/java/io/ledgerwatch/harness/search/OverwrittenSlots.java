@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Works out a copy's slots from before later transfers took those of the transfers that it has
  * lost. The copy's own history says what each of the later transfers replaced.
  */
-final class EarlierSlots {
+final class OverwrittenSlots {
   private static final KeyRange SLOTS = KeyRange.table(Keys.RECEIPTS);
 
   /** If a history is too long for one answer, its beginning is read, each time this much less. */
@@ -59,7 +59,7 @@ final class EarlierSlots {
   /**
    * @param wrongAt where the copy was first found wrong, so that it had lost transfers by then
    */
-  EarlierSlots(CopySource source, String copy, Present now, long wrongAt) {
+  OverwrittenSlots(CopySource source, String copy, Present now, long wrongAt) {
     this.source = source;
     this.copy = copy;
     this.now = now;
