@@ -20,10 +20,10 @@ TOLERANCE_SECONDS = 0.5
 Span = tuple[float, float]
 
 
-def keep_writing(kind: str, node: Any, run: subprocess.Popen[bytes], heard: list[float]) -> None:
+def keep_writing(client: clients.Client, run: subprocess.Popen[bytes], heard: list[float]) -> None:
     while run.poll() is None:
         try:
-            for _ in clients.OF_KIND[kind](node):
+            for _ in client():
                 heard.append(time.time())
         except OSError:
             time.sleep(2 * clients.PACE_SECONDS)
@@ -43,11 +43,9 @@ def watch(plan: str, out: Path, more: list[str]) -> list[float]:
             if run.poll() is not None:
                 sys.exit("the run did not start")
             time.sleep(0.2)
-        kind = report["plan"]["store"]["kind"]
-        for node in json.loads((out / "nodes.json").read_text()):
-            if node["name"].startswith("member-") or node["name"] == "commit-1":
-                work = kind, node, run, heard
-                threading.Thread(target=keep_writing, args=work, daemon=True).start()
+        nodes = json.loads((out / "nodes.json").read_text())
+        for client in clients.of_run(report["plan"]["store"]["kind"], nodes):
+            threading.Thread(target=keep_writing, args=(client, run, heard), daemon=True).start()
     clients.stop()
     return sorted(heard)
 

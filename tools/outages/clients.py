@@ -11,6 +11,7 @@ import ssl
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -115,13 +116,36 @@ def mongodb(member: Any) -> Iterator[None]:
     return _talk(_with_login(member, "mongosh", "--quiet", url, "--eval", script), "", 60)
 
 
+def _java(source: str, libraries: str, *arguments: str) -> Iterator[None]:
+    java = "java", "-XX:TieredStopAtLevel=1", "-cp", libraries
+    return _talk([*java, str(Path(__file__).with_name(source)), *arguments, ACKNOWLEDGED], "", 60)
+
+
 def reference(node: Any) -> Iterator[None]:
     """Its only client is its Java library, which finds the leader by itself."""
-    source, run = Path(__file__).with_name("Outsider.java"), Path(node["data_dir"]).parents[1]
-    java = "java", "-XX:TieredStopAtLevel=1", "-cp", "cli/target/lib/*"
-    return _talk([*java, str(source), str(run), ACKNOWLEDGED], "", 60)
+    return _java("Outsider.java", "cli/target/lib/*", str(Path(node["data_dir"]).parents[1]))
 
 
-OF_KIND: dict[str, Callable[[Any], Iterator[None]]] = {
+def sharded_mongodb(routers: list[Any]) -> Iterator[None]:
+    """One client writes through all routers, with the driver that the adapter uses."""
+    login = Path(routers[0]["data_dir"]).with_name("login")
+    addresses = ",".join(router["address"] for router in routers)
+    libraries = "cli/target/lib/adapters/mongodb.jar:cli/target/lib/*"
+    return _java("ShardClient.java", libraries, str(login), addresses)
+
+
+Client = Callable[[], Iterator[None]]
+_OF_KIND: dict[str, Callable[[Any], Iterator[None]]] = {
     client.__name__: client for client in (postgresql, mariadb, mysql, etcd, mongodb, reference)
 }
+
+
+def of_run(kind: str, nodes: list[Any]) -> list[Client]:
+    """The clients that write to a run's store, given the entries of its nodes.json."""
+    if routers := [node for node in nodes if node["name"].startswith("router-")]:
+        return [partial(sharded_mongodb, routers)]
+    return [
+        partial(_OF_KIND[kind], node)
+        for node in nodes
+        if node["name"].startswith("member-") or node["name"] == "commit-1"
+    ]
