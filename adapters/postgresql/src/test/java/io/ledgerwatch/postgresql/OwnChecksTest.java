@@ -15,6 +15,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -260,6 +261,35 @@ class OwnChecksTest extends OnASharedServer {
         .hasMessageContaining(cause);
     server.execute("ALTER FUNCTION faults SECURITY DEFINER");
     assertThat(rows("primary", "select faults()").rows()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "QUERY SELECT 1 WHERE user = 'postgres'",
+        "QUERY EXECUTE 'SELECT 1 WHERE current_' || 'user = ''postgres'''"
+      })
+  @KnownIssue(
+      value = "a search of a function's text misses some ways to ask for the role",
+      failsWith = "rows that the check found.*Expecting actual not to be empty")
+  void aCheckWhoseFunctionAsksForTheRoleInOtherWordsIsRefusedOrSeesItsLoginsRows(String returned)
+      throws Exception {
+    server.execute(
+        """
+        CREATE OR REPLACE FUNCTION veiled() RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN RETURN %s; END $$;
+        ALTER FUNCTION veiled OWNER TO postgres;
+        ALTER FUNCTION veiled SECURITY DEFINER"""
+            .formatted(returned));
+    assertThat(rows("primary", "select veiled()").rows()).as("rows of the login").hasSize(1);
+    server.execute("ALTER FUNCTION veiled SECURITY INVOKER");
+
+    try {
+      assertThat(rows("primary", "select veiled()").rows())
+          .as("rows that the check found")
+          .isNotEmpty();
+    } catch (IllegalArgumentException refusal) {
+      assertThat(refusal).hasMessageContaining("depend on who reads them");
+    }
   }
 
   @Test

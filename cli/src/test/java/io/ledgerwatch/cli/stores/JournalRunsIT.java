@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.testing.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -61,6 +62,23 @@ class JournalRunsIT {
     start("postgresql", "postgresql");
     assertThat(visitor.refusals()).allMatch(said -> said.contains("store.options.journal = true"));
     visitor.run("store.options.journal=true").expect(0);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "clean without the journal option takes a journal's tables for the user's",
+      failsWith = "6 tables are left.*Nothing of Ledgerwatch's is left.*they are yours")
+  void cleanWithoutTheJournalOptionDoesNotSayThatAJournalsTablesAreGone() throws Exception {
+    start("postgresql", "postgresql");
+    visitor.run("store.options.journal=true").expect(0);
+
+    String said = visitor.clean();
+
+    long left =
+        servers.number(PRIMARY, "SELECT count(*) FROM pg_tables WHERE schemaname = 'ledgerwatch'");
+    assertThat(left > 0 && said.contains("Nothing of Ledgerwatch's is left"))
+        .as("%d tables are left, and clean said: %s", left, said)
+        .isFalse();
   }
 
   @Test
