@@ -34,4 +34,10 @@ On the code before the fixes, so do the formerly marked cases of `BlameSimulatio
 | A restored follower has neither the slots nor the history of its loss. | In 4 of 4 seeds its bounds began after the first lost transfer. |
 | A follower's snapshot has a made-up balance. | 9 of 40 seeds had no finding. Three of them, which pass, are now the row's test. |
 
-Outages on shards on busy cores still have no test, because they need real servers and a starved machine. Nor has a member that goes back during a failover.
+A member that goes back during a failover still has no test.
+
+## A later change, checked by another model
+
+`PatroniIT` failed once: it expected the commit at 0/04067080, and the run had named 0/04066EC0. The WAL showed that the fork lay exactly at the
+commit record of a transfer whose updates came before it. The test read the WAL only from the fork on, and so missed that transfer. It now reads
+from the start of the fork's segment, with the same assertions. An independent count with `pg_waldump` gave the run's 652 lost transfers.
