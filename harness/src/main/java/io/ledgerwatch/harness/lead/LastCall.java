@@ -4,8 +4,11 @@ import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -22,19 +25,35 @@ import org.jspecify.annotations.Nullable;
 public final class LastCall {
   private static final long AGAIN_NANOS = Duration.ofMillis(500).toNanos();
 
+  /**
+   * So many are asked again at a time. The answers of a fleet may only be queued at a busy leader,
+   * and to ask for all of them again would keep it from ever catching up.
+   */
+  private static final int MOST_ASKED_AGAIN = 16;
+
   /** One call to all. It lasts until each has answered or is down, or the time is up. */
   private final class Round {
     final long window;
     final long begunAt = loop.nanoTime();
     final Set<String> silent = new TreeSet<>(auditors);
     final Set<String> down = new HashSet<>();
+    final Map<String, Integer> timesAsked = new HashMap<>();
     long askAt = begunAt;
 
     Round(long window) {
       this.window = window;
     }
 
-    void call(String auditor) {
+    void callTheSilent() {
+      silent.stream()
+          .sorted(Comparator.comparing(auditor -> timesAsked.getOrDefault(auditor, 0)))
+          .limit(timesAsked.isEmpty() ? silent.size() : MOST_ASKED_AGAIN)
+          .toList()
+          .forEach(this::call);
+    }
+
+    private void call(String auditor) {
+      timesAsked.merge(auditor, 1, Integer::sum);
       loop.when(
           ask.apply(auditor),
           (word, failure) -> {
@@ -76,7 +95,7 @@ public final class LastCall {
     long now = loop.nanoTime();
     if (now - current.askAt >= 0) {
       current.askAt = now + AGAIN_NANOS;
-      current.silent.forEach(current::call);
+      current.callTheSilent();
     }
     return current.down.containsAll(current.silent)
         || now - current.begunAt > RollCall.GONE_NANOS + patienceNanos.getAsLong();

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.core.JacksonException;
 
@@ -39,6 +40,30 @@ class LastCallTest {
     world.run(Duration.ofMillis(100));
 
     assertThat(call.isOver(1)).isFalse();
+  }
+
+  @Test
+  void aFleetWhoseAnswersAreLateIsAskedAgainOnlyAFewAtATime() {
+    List<String> fleet = IntStream.range(0, 100).mapToObj(i -> "auditor-" + i).toList();
+    List<String> asked = new ArrayList<>();
+    LastCall call =
+        new LastCall(
+            world.start("leader"),
+            fleet,
+            auditor -> {
+              asked.add(auditor);
+              return new CompletableFuture<>();
+            },
+            answer -> {},
+            () -> 0);
+
+    for (int look = 0; look < 3; look++) {
+      assertThat(call.isOver(1)).isFalse();
+      world.run(SECOND);
+    }
+
+    assertThat(asked.subList(0, 100)).containsExactlyInAnyOrderElementsOf(fleet);
+    assertThat(asked.subList(100, asked.size())).hasSizeBetween(2, 32).doesNotHaveDuplicates();
   }
 
   private LastCall answeredWith(Object word) {
