@@ -11,6 +11,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [One package for the workload](workload-seam.md) | Checks ask an operation for its legs, and the bank for its rules. | |
 | [A count says "at least"](counts-say-at-least.md) | A loss is not called exact where disks may have gone back together, or the slots may be an earlier run's. | |
 | [Whose outage](whose-outage.md) | Heartbeats that commit refute the word of a node that was cut off. | |
+| [The last call in a busy fleet](last-call-in-a-fleet.md) | Only a few silent auditors are asked again at a time. | |
 | [Witnesses](witnesses.md) | One function gives the verdict, and a pass must cover every node's marks. | |
 | [Gaps in history](gaps-in-history.md) | The store's own tokens tell a replaced history from a lost one, and gaps are computed. | |
 | [Copies off the chain](copies-off-the-chain.md) | A copy that shows no more heartbeats is read as it is now. | |
