@@ -7,7 +7,7 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.log.protocol.Epochs;
-import io.ledgerwatch.harness.sim.Specs;
+import io.ledgerwatch.harness.sim.engine.Specs;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

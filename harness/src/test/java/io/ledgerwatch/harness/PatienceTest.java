@@ -2,7 +2,7 @@ package io.ledgerwatch.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.Optional;

@@ -7,7 +7,7 @@ import io.ledgerwatch.api.CopyKind.History;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.workload.Bank;
-import io.ledgerwatch.harness.sim.Specs;
+import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.wire.Json;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -6,7 +6,7 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.copy.Copies;
-import io.ledgerwatch.audit.copy.LentScans;
+import io.ledgerwatch.audit.borrowed.LentScans;
 import io.ledgerwatch.audit.workload.Bank;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,17 @@
 package io.ledgerwatch.audit.copy;
 
+import io.ledgerwatch.audit.borrowed.BorrowedHistory;
+import io.ledgerwatch.audit.borrowed.Departures;
+import io.ledgerwatch.audit.borrowed.Inventions;
+import io.ledgerwatch.audit.borrowed.KnownAborts;
+import io.ledgerwatch.audit.borrowed.Lenders;
+import io.ledgerwatch.audit.borrowed.MembersOrder;
+import io.ledgerwatch.audit.borrowed.OrderedWrites;
+import io.ledgerwatch.audit.borrowed.OwnWrites;
+import io.ledgerwatch.audit.borrowed.RowByRowReads;
+import io.ledgerwatch.audit.borrowed.StorePast;
+import io.ledgerwatch.audit.borrowed.Ungrouped;
+
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyKind.History;
 import io.ledgerwatch.api.Promise;
@@ -257,7 +269,7 @@ public final class Copies {
     return kind.downstream() && !borrows(kind);
   }
 
-  static boolean borrows(CopyKind kind) {
+  public static boolean borrows(CopyKind kind) {
     return !kind.atomic() || (kind.history() == History.NONE && !kind.oldReads());
   }
 
@@ -273,7 +285,7 @@ public final class Copies {
         .findFirst();
   }
 
-  static List<String> names(Store store, Predicate<CopyKind> kinds) {
+  public static List<String> names(Store store, Predicate<CopyKind> kinds) {
     return store.copies().stream().filter(copy -> kinds.test(store.kind(copy))).toList();
   }
 }

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
 /** One copy, as the audit uses it. The calls mean what they do on {@link Store}. */
-interface Copy {
+public interface Copy {
   CompletableFuture<Long> newest();
 
   CompletableFuture<Void> rows(long position, WantedRows wanted, Consumer<Rows> pages);

@@ -11,9 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Snapshots of one copy as it is now, each with the heartbeat that it shows. */
-record CurrentSnapshots(Store store, String name) {
+public record CurrentSnapshots(Store store, String name) {
   /** Lends a snapshot to some work, and closes it when the work has ended. */
-  <T> CompletableFuture<T> look(Work<T> work) {
+  public <T> CompletableFuture<T> look(Work<T> work) {
     return open()
         .thenCompose(
             snapshot ->
@@ -50,7 +50,7 @@ record CurrentSnapshots(Store store, String name) {
         : store.snapshots().orElseThrow().open(name);
   }
 
-  interface Work<T> {
+  public interface Work<T> {
     CompletableFuture<T> on(Snapshot snapshot, String heartbeat);
   }
 

@@ -1,5 +1,8 @@
 package io.ledgerwatch.audit.copy;
 
+import io.ledgerwatch.audit.borrowed.Recent;
+import io.ledgerwatch.audit.borrowed.TransferColumns;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.Changes;

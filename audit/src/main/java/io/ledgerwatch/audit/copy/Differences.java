@@ -6,11 +6,11 @@ import java.util.Comparator;
 import java.util.stream.IntStream;
 
 /** Makes lists of changes that no store gave. */
-final class Differences {
+public final class Differences {
   private Differences() {}
 
   /** The same changes by position. Those of one position keep their order. */
-  static Changes inOrder(Changes all) {
+  public static Changes inOrder(Changes all) {
     Changes sorted = new Changes(all.size());
     IntStream.range(0, all.size())
         .boxed()
@@ -24,7 +24,7 @@ final class Differences {
    *
    * @param scans whether the reads are scans, which leave out missing rows, or have the same keys
    */
-  static Changes between(Rows was, Rows is, boolean scans) {
+  public static Changes between(Rows was, Rows is, boolean scans) {
     Changes changes = new Changes(16);
     int i = 0;
     int j = 0;

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * The heartbeats in one history. Recent ones are remembered, so that a copy that lags by minutes
  * does not cost minutes of history at each call. Thread-safe.
  */
-final class HeartbeatIndex {
+public final class HeartbeatIndex {
   private static final int MAX_KEPT = 8192;
   private static final Known NOTHING = new Known(Long.MAX_VALUE, List.of());
 
@@ -21,12 +21,12 @@ final class HeartbeatIndex {
   /** All heartbeats above a position, as far as history went. */
   private record Known(long after, List<SeenHeartbeat> beats) {}
 
-  HeartbeatIndex(Copy history) {
+  public HeartbeatIndex(Copy history) {
     this.history = history;
   }
 
   /** The heartbeats above a position, oldest first. */
-  CompletableFuture<List<SeenHeartbeat>> above(long position) {
+  public CompletableFuture<List<SeenHeartbeat>> above(long position) {
     Known old = known;
     return history
         .newest()
@@ -48,7 +48,7 @@ final class HeartbeatIndex {
    * The heartbeats from the one that a copy shows, which must be above a position. It is "not yet"
    * until history has that one and some more.
    */
-  CompletableFuture<List<SeenHeartbeat>> from(String shown, long position, int more) {
+  public CompletableFuture<List<SeenHeartbeat>> from(String shown, long position, int more) {
     return above(position)
         .thenApply(
             beats -> {
@@ -86,7 +86,7 @@ final class HeartbeatIndex {
     return read(history, position, newest).thenApply(beats -> new Known(position, beats));
   }
 
-  static CompletableFuture<List<SeenHeartbeat>> read(Copy history, long after, long through) {
+  public static CompletableFuture<List<SeenHeartbeat>> read(Copy history, long after, long through) {
     return history
         .changes(WantedRows.HEARTBEAT, after, through)
         .thenApply(

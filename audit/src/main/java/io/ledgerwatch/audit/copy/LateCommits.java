@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.copy;
 
+import io.ledgerwatch.audit.borrowed.TransferColumns;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.Snapshots.Snapshot;
@@ -21,7 +23,7 @@ import java.util.stream.Collectors;
  * its outcome is open: if a snapshot that is taken later still lacks it, the rows are shown as they
  * are. Each commit is asked about only until some snapshot has held it. Thread-safe.
  */
-final class LateCommits {
+public final class LateCommits {
   /** The most windows that one snapshot is asked about, unless it lacks a commit. */
   private static final int MAX_WINDOWS = 80;
 
@@ -39,7 +41,7 @@ final class LateCommits {
    */
   record Known(SeenHeartbeat settled, Set<TransferColumns.Id> overdue) {}
 
-  LateCommits(Ledger ledger, int slots) {
+  public LateCommits(Ledger ledger, int slots) {
     this.ledger = ledger;
     this.slots = slots;
   }
@@ -52,7 +54,7 @@ final class LateCommits {
   }
 
   /** For a node that reads no history for the audit, and is told how far that has got. */
-  synchronized void settledThrough(long position) {
+  public synchronized void settledThrough(long position) {
     if (!looked || position > known.settled().position()) {
       known = new Known(new SeenHeartbeat(position, ""), known.overdue());
     }

@@ -15,14 +15,14 @@ import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 
 /** The changes above a position, by which the rows of a later snapshot are rolled back to it. */
-final class LaterChanges {
+public final class LaterChanges {
   private static final int NONE = -1;
 
   private final Changes changes;
   private final Long2LongHashMap last = new Long2LongHashMap(NONE);
   private final int[] previous;
 
-  LaterChanges(Changes changes) {
+  public LaterChanges(Changes changes) {
     this.changes = changes;
     previous = new int[changes.size()];
     for (int i = 0; i < previous.length; i++) {
@@ -57,23 +57,23 @@ final class LaterChanges {
         .thenApply(done -> new LaterChanges(held.followedBy(rest)));
   }
 
-  boolean touches(long key) {
+  public boolean touches(long key) {
     return last.containsKey(key);
   }
 
   /** Whether a change in the tail gave a row this value, or took it away. */
-  boolean had(long key, Values values, int row) {
+  public boolean had(long key, Values values, int row) {
     return changesOf(key)
         .anyMatch(
             i -> changes.after().same(i, values, row) || changes.before().same(i, values, row));
   }
 
-  Changes changes() {
+  public Changes changes() {
     return changes;
   }
 
   /** The indexes of a row's changes in a stretch, in order. */
-  int[] changesOf(long key, long after, long through) {
+  public int[] changesOf(long key, long after, long through) {
     Longs positions = changes.versions();
     return changesOf(key)
         .filter(i -> positions.get(i) > after && positions.get(i) <= through)

@@ -10,7 +10,7 @@ import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.Text;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Lists a row that one transaction deletes and inserts again as one change, or as none. */
-final class Replacements {
+public final class Replacements {
   private final Consumer<Changes> pages;
 
   /** Deletions that no later change of the row has followed yet. */
@@ -19,13 +19,13 @@ final class Replacements {
     this.pages = pages;
   }
 
-  static CompletableFuture<Void> list(
+  public static CompletableFuture<Void> list(
       Copy copy, KeyRange range, long after, long through, Consumer<Changes> pages) {
     Replacements filter = new Replacements(pages);
     return copy.changes(range, after, through, filter::take).thenRun(filter::end);
   }
 
-  static CompletableFuture<Changes> list(Copy copy, WantedRows wanted, long after, long through) {
+  public static CompletableFuture<Changes> list(Copy copy, WantedRows wanted, long after, long through) {
     Changes all = new Changes(16);
     Replacements filter =
         new Replacements(page -> IntStream.range(0, page.size()).forEach(i -> all.add(page, i)));

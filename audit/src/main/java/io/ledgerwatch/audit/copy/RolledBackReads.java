@@ -29,7 +29,7 @@ import java.util.function.Consumer;
  * once history is near the present, and its rows are rolled back after it is closed. So no server
  * ends it for being idle, and it does not hold up the replay that it would be waiting for.
  */
-final class RolledBackReads implements Copy {
+public final class RolledBackReads implements Copy {
   /** History is near the present if it takes no longer than this many heartbeats to get there. */
   private static final int NEAR_BEATS = 4;
 
@@ -47,7 +47,7 @@ final class RolledBackReads implements Copy {
   private final LateCommits latecomers;
   private final CopyKind.History source;
 
-  RolledBackReads(Copy history, CurrentSnapshots present, Waits waits, LateCommits latecomers) {
+  public RolledBackReads(Copy history, CurrentSnapshots present, Waits waits, LateCommits latecomers) {
     this.history = history;
     this.present = present;
     this.waits = waits;

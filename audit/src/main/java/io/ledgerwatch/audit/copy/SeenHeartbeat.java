@@ -7,13 +7,13 @@ import java.nio.charset.StandardCharsets;
 /** A heartbeat in a copy's history. */
 public record SeenHeartbeat(long position, String text) {
   /** The text of a heartbeat's row; empty if there is no row. */
-  static String text(Values values, int i) {
+  public static String text(Values values, int i) {
     return new String(
         values.array(), values.offset(i), values.length(i), StandardCharsets.ISO_8859_1);
   }
 
   /** The number with which a heartbeat's text starts, or -1. */
-  static long ordinal(String text) {
+  public static long ordinal(String text) {
     int end = 0;
     while (end < text.length() && text.charAt(end) >= '0' && text.charAt(end) <= '9') {
       end++;
@@ -22,7 +22,7 @@ public record SeenHeartbeat(long position, String text) {
   }
 
   /** Whether a copy that shows this text has yet to reach this heartbeat. */
-  boolean isAheadOf(String shown) {
+  public boolean isAheadOf(String shown) {
     return ordinal(shown) < ordinal(text);
   }
 }

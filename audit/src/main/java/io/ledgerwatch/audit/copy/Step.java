@@ -1,5 +1,8 @@
 package io.ledgerwatch.audit.copy;
 
+import io.ledgerwatch.audit.borrowed.KnownAborts;
+import io.ledgerwatch.audit.borrowed.TransferColumns;
+
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
@@ -34,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param transfers the transfers that they tell of
  * @param wrong the accounts whose net change is not that of the transfers
  */
-@SuppressWarnings("ArrayRecordComponent") // Steps are never compared.
+@SuppressWarnings("ArrayRecordComponent") public // Steps are never compared.
 record Step(
     long after,
     long through,
@@ -58,7 +61,7 @@ record Step(
    *
    * @param verifiedBy whether the audit had accounted for a transfer by a position of the copy
    */
-  record Reader(
+  public record Reader(
       Copy copy,
       Ledger ledger,
       KnownAborts aborts,
@@ -161,7 +164,7 @@ record Step(
     }
 
     /** Changes to slots, each with the receipts before it that the log says it passed over. */
-    CompletableFuture<Changes> unmerged(Changes turned) {
+    public CompletableFuture<Changes> unmerged(Changes turned) {
       return logged(turned)
           .thenApply(
               logged -> {

@@ -17,7 +17,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** Sends each call to what stands in for its copy. A plain member's calls go straight through. */
-final class UniformStore extends ForwardingStore {
+public final class UniformStore extends ForwardingStore {
   private final Store store;
   private final Map<String, Copy> standIns;
 
@@ -45,7 +45,7 @@ final class UniformStore extends ForwardingStore {
   }
 
   /** The store as its adapters give it. */
-  Store plain() {
+  public Store plain() {
     return store;
   }
 

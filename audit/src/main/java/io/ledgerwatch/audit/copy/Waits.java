@@ -6,24 +6,24 @@ import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /** Asks again until something has happened, on the caller's timer, for about two seconds. */
-record Waits(LongFunction<CompletableFuture<Void>> afterMillis) {
+public record Waits(LongFunction<CompletableFuture<Void>> afterMillis) {
   private static final long PAUSE_MILLIS = 40;
   private static final int TRIES = 50;
 
-  static StoreException notYet(String why) {
+  public static StoreException notYet(String why) {
     return new StoreException(StoreException.Kind.NOT_YET, why);
   }
 
-  static StoreException collected(String why) {
+  public static StoreException collected(String why) {
     return new StoreException(StoreException.Kind.COLLECTED, why);
   }
 
-  static boolean isCollected(Throwable failure) {
+  public static boolean isCollected(Throwable failure) {
     return StoreException.of(failure).kind() == StoreException.Kind.COLLECTED;
   }
 
   /** Repeats an attempt while it fails with "not yet". The last such failure is passed on. */
-  <T> CompletableFuture<T> until(Supplier<CompletableFuture<T>> attempt) {
+  public <T> CompletableFuture<T> until(Supplier<CompletableFuture<T>> attempt) {
     return until(attempt, TRIES);
   }
 

@@ -20,25 +20,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keys null for all of the range
  */
-@SuppressWarnings("ArrayRecordComponent") // Compared by content below.
+@SuppressWarnings("ArrayRecordComponent") public // Compared by content below.
 record WantedRows(KeyRange range, long @Nullable [] keys) {
-  static final WantedRows HEARTBEAT = keys(Keys.of(Keys.MARKERS, 0));
-  static final WantedRows ACCOUNTS = all(KeyRange.table(Keys.ACCOUNTS));
-  static final WantedRows SLOTS = all(KeyRange.table(Keys.RECEIPTS));
+  public static final WantedRows HEARTBEAT = keys(Keys.of(Keys.MARKERS, 0));
+  public static final WantedRows ACCOUNTS = all(KeyRange.table(Keys.ACCOUNTS));
+  public static final WantedRows SLOTS = all(KeyRange.table(Keys.RECEIPTS));
 
   private static final int KEYS_IN_A_READ = 20_000;
 
-  static WantedRows all(KeyRange range) {
+  public static WantedRows all(KeyRange range) {
     return new WantedRows(range, null);
   }
 
-  static WantedRows keys(long... keys) {
+  public static WantedRows keys(long... keys) {
     long first = LongStream.of(keys).min().orElse(0);
     return new WantedRows(new KeyRange(first, LongStream.of(keys).max().orElse(-1) + 1), keys);
   }
 
   /** Each of these keys once, in order. */
-  static WantedRows distinct(LongStream keys) {
+  public static WantedRows distinct(LongStream keys) {
     long[] all = keys.toArray();
     Arrays.sort(all);
     int size = 0;
@@ -60,11 +60,11 @@ record WantedRows(KeyRange range, long @Nullable [] keys) {
     };
   }
 
-  boolean isScan() {
+  public boolean isScan() {
     return keys == null;
   }
 
-  LongPredicate filter() {
+  public LongPredicate filter() {
     if (keys == null) {
       return range::contains;
     }
@@ -73,11 +73,11 @@ record WantedRows(KeyRange range, long @Nullable [] keys) {
     return set::contains;
   }
 
-  CompletableFuture<Void> from(Snapshot snapshot, Consumer<Rows> pages) {
+  public CompletableFuture<Void> from(Snapshot snapshot, Consumer<Rows> pages) {
     return from(snapshot::read, all -> snapshot.scan(all, pages), pages);
   }
 
-  CompletableFuture<Rows> from(Snapshot snapshot) {
+  public CompletableFuture<Rows> from(Snapshot snapshot) {
     Rows all = new Rows(0, 16);
     return from(snapshot, into(all)).thenApply(done -> all);
   }

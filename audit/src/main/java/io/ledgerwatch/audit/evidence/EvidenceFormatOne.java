@@ -7,7 +7,7 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Setting;

@@ -4,7 +4,7 @@ import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Migration;
 import io.ledgerwatch.audit.Transfer;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.audit.workload.Bank;

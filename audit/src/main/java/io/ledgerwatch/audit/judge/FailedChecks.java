@@ -8,7 +8,7 @@ import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Transfer;
-import io.ledgerwatch.audit.judge.Exhibit.Queried;
+import io.ledgerwatch.audit.exhibit.Exhibit.Queried;
 import io.ledgerwatch.audit.judge.Grouping.Entry;
 import java.time.Instant;
 import java.util.ArrayList;

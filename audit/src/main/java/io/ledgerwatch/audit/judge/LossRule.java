@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
@@ -9,7 +11,7 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.judge.Exhibit.Slot;
+import io.ledgerwatch.audit.exhibit.Exhibit.Slot;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;

@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Snapshots.Mismatch;
 import io.ledgerwatch.audit.Decimal;

@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Explanation;

@@ -1,11 +1,13 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
-import io.ledgerwatch.audit.judge.Exhibit.Observation;
-import io.ledgerwatch.audit.judge.Exhibit.Row;
-import io.ledgerwatch.audit.judge.Exhibit.Source;
+import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
+import io.ledgerwatch.audit.exhibit.Exhibit.Row;
+import io.ledgerwatch.audit.exhibit.Exhibit.Source;
 import io.ledgerwatch.audit.workload.Bank;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import io.ledgerwatch.audit.Finding;
 import java.util.List;
 import java.util.Objects;

@@ -6,7 +6,7 @@ import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.LostAmounts;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.copy.Present;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;

@@ -8,7 +8,7 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.judge.Anomaly;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.search.RowSearch;

@@ -10,7 +10,7 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Weights;
 import io.ledgerwatch.audit.copy.Present;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.workload.Bank;
 import java.util.Arrays;

@@ -11,7 +11,7 @@ import io.ledgerwatch.audit.capture.Weights;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.join.RecentReceipts;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.audit.workload.Workload;

@@ -8,7 +8,7 @@ import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
-import io.ledgerwatch.audit.judge.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.workload.Bank;
 import java.util.ArrayList;

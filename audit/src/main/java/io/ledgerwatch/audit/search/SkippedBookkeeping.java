@@ -1,7 +1,7 @@
 package io.ledgerwatch.audit.search;
 
-import io.ledgerwatch.audit.judge.Exhibit;
-import io.ledgerwatch.audit.judge.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit.Change;
 import io.ledgerwatch.audit.search.WindowSearch.Side;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -13,9 +13,9 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 
 /** Seeded time, in milliseconds, on the test's own thread. */
-final class Clock {
-  final Random random;
-  long now;
+public final class Clock {
+  public final Random random;
+  public long now;
 
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
@@ -27,11 +27,11 @@ final class Clock {
     random = new Random(Hash.key(seed));
   }
 
-  void after(long millis, Runnable task) {
+  public void after(long millis, Runnable task) {
     events.add(new Event(now + millis, order++, task));
   }
 
-  void every(long millis, Runnable task) {
+  public void every(long millis, Runnable task) {
     after(
         millis,
         () -> {
@@ -40,7 +40,7 @@ final class Clock {
         });
   }
 
-  CompletableFuture<Void> timer(long millis) {
+  public CompletableFuture<Void> timer(long millis) {
     CompletableFuture<Void> done = new CompletableFuture<>();
     after(millis, () -> done.complete(null));
     return done;
@@ -51,7 +51,7 @@ final class Clock {
     return timer(random.nextInt(3)).thenApply(due -> answer.get());
   }
 
-  <T> T await(CompletableFuture<T> future) {
+  public <T> T await(CompletableFuture<T> future) {
     long deadline = now + 10_000;
     while (!future.isDone()) {
       assertThat(now).as("a call ends within seconds").isLessThan(deadline);
@@ -62,12 +62,12 @@ final class Clock {
     return future.join();
   }
 
-  void pass(long millis) {
+  public void pass(long millis) {
     await(timer(millis));
   }
 
   /** Asks again while the answer is "not yet", as the audit does. Empty if it stays so for 20 s. */
-  <T> Optional<T> ask(Supplier<CompletableFuture<T>> call) {
+  public <T> Optional<T> ask(Supplier<CompletableFuture<T>> call) {
     for (long deadline = now + 20_000; now < deadline; pass(100)) {
       try {
         return Optional.ofNullable(await(call.get()));

@@ -44,20 +44,20 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** A store with a sound {@code primary}, and a copy whose rows a test feeds as it likes. */
-final class Model extends ForwardingStore implements Notebook {
-  static final String COPY = "copy";
+public final class Model extends ForwardingStore implements Notebook {
+  public static final String COPY = "copy";
 
   /** That of the slots which an earlier run may have left. */
-  static final int EARLIER_EPOCH = 9;
+  public static final int EARLIER_EPOCH = 9;
 
-  final Clock clock;
-  final Set<TransferId> verified = new HashSet<>();
-  final Source source;
-  final NavigableMap<Long, String> rows;
-  CopyKind primary = CopyKind.MEMBER;
-  Set<Promise> promises = Set.of(Promise.SAME_POSITIONS, Promise.POSITION_IN_REPLY);
+  public final Clock clock;
+  public final Set<TransferId> verified = new HashSet<>();
+  public final Source source;
+  public final NavigableMap<Long, String> rows;
+  public CopyKind primary = CopyKind.MEMBER;
+  public Set<Promise> promises = Set.of(Promise.SAME_POSITIONS, Promise.POSITION_IN_REPLY);
   boolean prefix = true;
-  int openSnapshots;
+  public int openSnapshots;
   int scannedSnapshots;
   long longestSnapshotMillis;
 
@@ -73,20 +73,20 @@ final class Model extends ForwardingStore implements Notebook {
   /** Whether its newest position then stands still too. */
   boolean newestIsHeldUp;
 
-  Mark mark;
-  String token = "first";
-  final List<String> losses = new ArrayList<>();
-  final List<String> strangers = new ArrayList<>();
-  final List<Long> untraced = new ArrayList<>();
+  public Mark mark;
+  public String token = "first";
+  public final List<String> losses = new ArrayList<>();
+  public final List<String> strangers = new ArrayList<>();
+  public final List<Long> untraced = new ArrayList<>();
 
   /** Where the histories of the primary and of the copy start, and where the primary's ends. */
-  long lentFrom;
+  public long lentFrom;
 
   long ownFrom;
-  long lentThrough = Long.MAX_VALUE;
+  public long lentThrough = Long.MAX_VALUE;
 
   /** The commits that the copy does not apply. */
-  Predicate<Source.Commit> skips = commit -> false;
+  public Predicate<Source.Commit> skips = commit -> false;
 
   private final CopyKind kind;
   private final Queue<Source.Commit> heldUp = new ArrayDeque<>();
@@ -95,7 +95,7 @@ final class Model extends ForwardingStore implements Notebook {
   /** The history of a copy that is not atomic: one position for each write. */
   private final List<Source.Commit> own = new ArrayList<>();
 
-  Model(long seed, int ring, CopyKind kind) {
+  public Model(long seed, int ring, CopyKind kind) {
     super(null);
     this.kind = kind;
     clock = new Clock(seed);
@@ -104,7 +104,7 @@ final class Model extends ForwardingStore implements Notebook {
   }
 
   /** The store as one more auditor sees it. */
-  Store uniform() {
+  public Store uniform() {
     return Copies.uniform(this, source, Source.BANK, source.ring, this, clock::timer);
   }
 
@@ -154,12 +154,12 @@ final class Model extends ForwardingStore implements Notebook {
   }
 
   /** Makes the copy drop its own history. */
-  void compact() {
+  public void compact() {
     ownFrom = own.size();
   }
 
   /** Takes the copy back to an earlier position, which it then uses again. 0 is a wipe. */
-  void restore(int position) {
+  public void restore(int position) {
     NavigableMap<Long, String> then = ownAt(position);
     rows.clear();
     rows.putAll(position == 0 ? Map.of() : then);
@@ -167,7 +167,7 @@ final class Model extends ForwardingStore implements Notebook {
     ownFrom = 0;
   }
 
-  int ownPosition() {
+  public int ownPosition() {
     return own.size();
   }
 
@@ -187,7 +187,7 @@ final class Model extends ForwardingStore implements Notebook {
   }
 
   /** Applies whole commits in order, some time later. */
-  void feedInOrder(int lagMillis) {
+  public void feedInOrder(int lagMillis) {
     source.listeners.add(
         commit -> {
           busyUntil = Math.max(busyUntil, clock.now + lagMillis + clock.random.nextInt(20));
@@ -196,7 +196,7 @@ final class Model extends ForwardingStore implements Notebook {
   }
 
   /** Sends each table's rows through a queue of its own. */
-  void feedByTable(IntUnaryOperator lagMillis) {
+  public void feedByTable(IntUnaryOperator lagMillis) {
     source.listeners.add(
         commit ->
             commit
@@ -222,7 +222,7 @@ final class Model extends ForwardingStore implements Notebook {
         });
   }
 
-  void apply(Source.Commit commit) {
+  public void apply(Source.Commit commit) {
     heldUp.add(commit);
     applyHeldUp();
   }
@@ -236,7 +236,7 @@ final class Model extends ForwardingStore implements Notebook {
     }
   }
 
-  void write(long key, String value) {
+  public void write(long key, String value) {
     own.add(
         new Source.Commit(
             own.size() + 1,
@@ -258,16 +258,16 @@ final class Model extends ForwardingStore implements Notebook {
     return then;
   }
 
-  static byte[] bytes(String text) {
+  public static byte[] bytes(String text) {
     return text == null ? null : text.getBytes(StandardCharsets.US_ASCII);
   }
 
-  static String text(Values values, int i) {
+  public static String text(Values values, int i) {
     return values.isAbsent(i) ? null : SeenHeartbeat.text(values, i);
   }
 
   /** All rows of the copy at a position, or nothing if the answer stays "not yet". */
-  Optional<Map<Long, String>> scanned(Store store, long position) {
+  public Optional<Map<Long, String>> scanned(Store store, long position) {
     return clock.ask(
         () -> {
           Rows all = new Rows(position, 16);
@@ -291,7 +291,7 @@ final class Model extends ForwardingStore implements Notebook {
         });
   }
 
-  Optional<Changes> listed(Store store, KeyRange range, long after, long through) {
+  public Optional<Changes> listed(Store store, KeyRange range, long after, long through) {
     return clock.ask(
         () -> new Copy.Plain(store, COPY).changes(WantedRows.all(range), after, through));
   }

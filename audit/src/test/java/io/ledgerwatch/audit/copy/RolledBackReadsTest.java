@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.copy;
 
+import io.ledgerwatch.audit.borrowed.LentScans;
+
 import static io.ledgerwatch.audit.copy.Model.COPY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

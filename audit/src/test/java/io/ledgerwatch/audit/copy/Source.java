@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.copy;
 
+import io.ledgerwatch.audit.borrowed.TransferColumns;
+
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.Ledger;
@@ -25,29 +27,29 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** A small bank under load: its commits in order, its rows at every position, and its log. */
-final class Source implements Ledger {
-  static final Bank BANK = new Bank(7, 300, 300_000, 0.7, 9);
-  static final long HEARTBEAT = Keys.of(Keys.MARKERS, 0);
+public final class Source implements Ledger {
+  public static final Bank BANK = new Bank(7, 300, 300_000, 0.7, 9);
+  public static final long HEARTBEAT = Keys.of(Keys.MARKERS, 0);
 
-  final List<Commit> commits = new ArrayList<>();
-  final List<Consumer<Commit>> listeners = new ArrayList<>();
-  final int ring;
-  boolean loaded = true;
+  public final List<Commit> commits = new ArrayList<>();
+  public final List<Consumer<Commit>> listeners = new ArrayList<>();
+  public final int ring;
+  public boolean loaded = true;
 
   /** The position from which heartbeats say that the bank is open. */
-  long opensAt;
+  public long opensAt;
 
-  boolean sharesPositions;
-  boolean editedFromOutside;
+  public boolean sharesPositions;
+  public boolean editedFromOutside;
 
   /** Rows that a commit still locks; nobody writes them until it is visible. */
-  final Set<Long> locked = new HashSet<>();
+  public final Set<Long> locked = new HashSet<>();
 
   /** Alters the writes of a transfer. */
   Consumer<Map<Long, String>> bug = writes -> {};
 
-  final Map<TransferColumns.Id, Transfer> log = new HashMap<>();
-  final NavigableMap<Long, String> rows = new TreeMap<>();
+  public final Map<TransferColumns.Id, Transfer> log = new HashMap<>();
+  public final NavigableMap<Long, String> rows = new TreeMap<>();
 
   private final Clock clock;
   private final Workload workload = new Workload(BANK);
@@ -57,7 +59,7 @@ final class Source implements Ledger {
   private long ordinal;
 
   /** A null value is a missing row. */
-  record Commit(
+  public record Commit(
       long position, Map<Long, String> before, Map<Long, String> after, Transfer transfer) {}
 
   Source(Clock clock, int ring) {
@@ -71,11 +73,11 @@ final class Source implements Ledger {
     clock.every(90, () -> group(this::edit));
   }
 
-  long newest() {
+  public long newest() {
     return position;
   }
 
-  NavigableMap<Long, String> at(long position) {
+  public NavigableMap<Long, String> at(long position) {
     NavigableMap<Long, String> then = new TreeMap<>();
     versions.forEach(
         (key, values) -> {
@@ -85,13 +87,13 @@ final class Source implements Ledger {
     return then;
   }
 
-  String at(long position, long key) {
+  public String at(long position, long key) {
     Map.Entry<Long, String> entry =
         versions.getOrDefault(key, new TreeMap<>()).floorEntry(position);
     return entry == null ? null : entry.getValue();
   }
 
-  long lastHeartbeat() {
+  public long lastHeartbeat() {
     return versions.get(HEARTBEAT).lastKey();
   }
 
@@ -104,7 +106,7 @@ final class Source implements Ledger {
   }
 
   /** Commits some writes at a position of their own. */
-  void write(Map<Long, String> writes) {
+  public void write(Map<Long, String> writes) {
     position += 2;
     commit(writes, null);
   }

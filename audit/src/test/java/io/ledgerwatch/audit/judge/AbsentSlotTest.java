@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import static io.ledgerwatch.audit.judge.Court.entry;
 import static io.ledgerwatch.audit.judge.Court.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,7 +10,7 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.judge.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.Exhibit.Change;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

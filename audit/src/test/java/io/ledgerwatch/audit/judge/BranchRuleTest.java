@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import static io.ledgerwatch.audit.Outcome.COMMITTED;
 import static io.ledgerwatch.audit.Outcome.UNKNOWN;
 import static io.ledgerwatch.audit.judge.Court.MARKER;
@@ -12,8 +14,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Transfer;
-import io.ledgerwatch.audit.judge.Exhibit.Change;
-import io.ledgerwatch.audit.judge.Exhibit.Side;
+import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.Exhibit.Side;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CheckRows;
@@ -8,7 +10,7 @@ import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.evidence.Evidence;
 import io.ledgerwatch.audit.evidence.Replay;
-import io.ledgerwatch.audit.judge.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.Exhibit.Change;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;

@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import static io.ledgerwatch.audit.Outcome.ABORTED;
 import static io.ledgerwatch.audit.Outcome.COMMITTED;
 import static io.ledgerwatch.audit.Outcome.UNKNOWN;
@@ -20,12 +22,12 @@ import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.judge.Exhibit.Change;
-import io.ledgerwatch.audit.judge.Exhibit.Fork;
-import io.ledgerwatch.audit.judge.Exhibit.NoReply;
-import io.ledgerwatch.audit.judge.Exhibit.Shown;
-import io.ledgerwatch.audit.judge.Exhibit.Slot;
-import io.ledgerwatch.audit.judge.Exhibit.Write;
+import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.Exhibit.Fork;
+import io.ledgerwatch.audit.exhibit.Exhibit.NoReply;
+import io.ledgerwatch.audit.exhibit.Exhibit.Shown;
+import io.ledgerwatch.audit.exhibit.Exhibit.Slot;
+import io.ledgerwatch.audit.exhibit.Exhibit.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

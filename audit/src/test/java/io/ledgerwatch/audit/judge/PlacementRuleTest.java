@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Check;
@@ -7,8 +9,8 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.judge.Exhibit.Change;
-import io.ledgerwatch.audit.judge.Exhibit.Shown;
+import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.Exhibit.Shown;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.audit.workload.Workload;
 import java.time.Instant;

@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Check;
@@ -7,13 +9,13 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.judge.Exhibit.Change;
-import io.ledgerwatch.audit.judge.Exhibit.Grain;
-import io.ledgerwatch.audit.judge.Exhibit.Observation;
-import io.ledgerwatch.audit.judge.Exhibit.Peer;
-import io.ledgerwatch.audit.judge.Exhibit.Shown;
-import io.ledgerwatch.audit.judge.Exhibit.Source;
-import io.ledgerwatch.audit.judge.Exhibit.Step;
+import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.Exhibit.Grain;
+import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
+import io.ledgerwatch.audit.exhibit.Exhibit.Peer;
+import io.ledgerwatch.audit.exhibit.Exhibit.Shown;
+import io.ledgerwatch.audit.exhibit.Exhibit.Source;
+import io.ledgerwatch.audit.exhibit.Exhibit.Step;
 import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.ArrayList;

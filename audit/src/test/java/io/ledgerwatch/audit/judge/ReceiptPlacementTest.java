@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import static io.ledgerwatch.audit.Outcome.ABORTED;
 import static io.ledgerwatch.audit.Outcome.COMMITTED;
 import static io.ledgerwatch.audit.judge.Court.BANK;
@@ -15,9 +17,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.judge.Exhibit.Change;
-import io.ledgerwatch.audit.judge.Exhibit.Shown;
-import io.ledgerwatch.audit.judge.Exhibit.Write;
+import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.Exhibit.Shown;
+import io.ledgerwatch.audit.exhibit.Exhibit.Write;
 import io.ledgerwatch.audit.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;

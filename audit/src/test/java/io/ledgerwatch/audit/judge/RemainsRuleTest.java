@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import static io.ledgerwatch.audit.Outcome.ABORTED;
 import static io.ledgerwatch.audit.Outcome.COMMITTED;
 import static io.ledgerwatch.audit.Outcome.UNKNOWN;
@@ -17,9 +19,9 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.judge.Exhibit.Balance;
-import io.ledgerwatch.audit.judge.Exhibit.Grain;
-import io.ledgerwatch.audit.judge.Exhibit.Slot;
+import io.ledgerwatch.audit.exhibit.Exhibit.Balance;
+import io.ledgerwatch.audit.exhibit.Exhibit.Grain;
+import io.ledgerwatch.audit.exhibit.Exhibit.Slot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,14 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.judge.Exhibit.Observation;
-import io.ledgerwatch.audit.judge.Exhibit.Source;
+import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
+import io.ledgerwatch.audit.exhibit.Exhibit.Source;
 import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.List;

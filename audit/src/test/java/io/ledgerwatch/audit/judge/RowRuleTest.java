@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import static io.ledgerwatch.audit.judge.Court.BANK;
 import static io.ledgerwatch.audit.judge.Court.COPIES;
 import static io.ledgerwatch.audit.judge.Court.accounts;
@@ -7,9 +9,9 @@ import static io.ledgerwatch.audit.judge.Court.only;
 import static io.ledgerwatch.audit.judge.Court.ruling;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.judge.Exhibit.Change;
-import io.ledgerwatch.audit.judge.Exhibit.Observation;
-import io.ledgerwatch.audit.judge.Exhibit.Source;
+import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
+import io.ledgerwatch.audit.exhibit.Exhibit.Source;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import static io.ledgerwatch.audit.judge.Court.PLAIN;
 import static io.ledgerwatch.audit.judge.Court.SLOT;
 import static io.ledgerwatch.audit.judge.Court.STREAM;
@@ -9,9 +11,9 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.judge.Exhibit.Change;
-import io.ledgerwatch.audit.judge.Exhibit.Shown;
-import io.ledgerwatch.audit.judge.Exhibit.Write;
+import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.Exhibit.Shown;
+import io.ledgerwatch.audit.exhibit.Exhibit.Write;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import static io.ledgerwatch.audit.Outcome.COMMITTED;
 import static io.ledgerwatch.audit.Outcome.UNKNOWN;
 import static io.ledgerwatch.audit.judge.Court.MARKER;
@@ -14,9 +16,9 @@ import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Transfer;
-import io.ledgerwatch.audit.judge.Exhibit.Change;
-import io.ledgerwatch.audit.judge.Exhibit.Grain;
-import io.ledgerwatch.audit.judge.Exhibit.Peer;
+import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.Exhibit.Grain;
+import io.ledgerwatch.audit.exhibit.Exhibit.Peer;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.audit.workload.Terms;
 import java.util.List;

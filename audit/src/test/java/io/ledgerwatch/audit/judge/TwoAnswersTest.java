@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import static io.ledgerwatch.audit.judge.Court.BANK;
 import static io.ledgerwatch.audit.judge.Court.COPIES;
 import static io.ledgerwatch.audit.judge.Court.MARKER;
@@ -16,8 +18,8 @@ import io.ledgerwatch.api.Snapshots.Mismatch;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
-import io.ledgerwatch.audit.judge.Exhibit.Change;
-import io.ledgerwatch.audit.judge.Exhibit.Grain;
+import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.Exhibit.Grain;
 import io.ledgerwatch.audit.workload.Workload;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Check;
@@ -7,9 +9,9 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
-import io.ledgerwatch.audit.judge.Exhibit.Change;
-import io.ledgerwatch.audit.judge.Exhibit.Grain;
-import io.ledgerwatch.audit.judge.Exhibit.Peer;
+import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.Exhibit.Grain;
+import io.ledgerwatch.audit.exhibit.Exhibit.Peer;
 import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.List;

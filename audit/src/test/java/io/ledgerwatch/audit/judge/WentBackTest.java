@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
+
 import static io.ledgerwatch.audit.Outcome.COMMITTED;
 import static io.ledgerwatch.audit.Outcome.UNKNOWN;
 import static io.ledgerwatch.audit.judge.Court.COPIES;
@@ -13,7 +15,7 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Transfer;
-import io.ledgerwatch.audit.judge.Exhibit.Side;
+import io.ledgerwatch.audit.exhibit.Exhibit.Side;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Streams;
-import io.ledgerwatch.audit.judge.Exhibit;
-import io.ledgerwatch.audit.judge.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit.Change;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.audit.workload.Bank;

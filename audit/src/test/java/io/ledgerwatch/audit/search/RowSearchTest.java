@@ -2,9 +2,9 @@ package io.ledgerwatch.audit.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.judge.Exhibit;
-import io.ledgerwatch.audit.judge.Exhibit.Observation;
-import io.ledgerwatch.audit.judge.Exhibit.Source;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
+import io.ledgerwatch.audit.exhibit.Exhibit.Source;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.audit.workload.Bank;

@@ -9,7 +9,7 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.audit.copy.EarlierAccounts;
+import io.ledgerwatch.audit.borrowed.EarlierAccounts;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.facts.LeftAccounts;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.copy.Copies;
-import io.ledgerwatch.audit.copy.LentScans;
+import io.ledgerwatch.audit.borrowed.LentScans;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;

@@ -6,7 +6,7 @@ import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.join.Join;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.harness.ClosableLoop;
 import io.ledgerwatch.harness.RunSpec;

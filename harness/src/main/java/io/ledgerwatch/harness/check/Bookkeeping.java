@@ -9,7 +9,7 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.judge.BookkeepingRule;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.Futures;

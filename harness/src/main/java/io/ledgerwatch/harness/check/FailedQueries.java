@@ -10,7 +10,7 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.join.RecentReceipts;
-import io.ledgerwatch.audit.judge.Exhibit.Queried;
+import io.ledgerwatch.audit.exhibit.Exhibit.Queried;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.facts.FactKeeper;

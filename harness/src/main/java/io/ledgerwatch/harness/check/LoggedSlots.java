@@ -10,7 +10,7 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.join.Join;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.StoredRule;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.Futures;

@@ -7,7 +7,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;

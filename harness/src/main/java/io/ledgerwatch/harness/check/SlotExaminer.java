@@ -10,7 +10,7 @@ import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.SlotTallier;
 import io.ledgerwatch.audit.capture.SlotTally;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.audit.search.SlotSearch;
 import io.ledgerwatch.audit.search.SlotSearch.Wrong;

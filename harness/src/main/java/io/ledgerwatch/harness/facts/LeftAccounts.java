@@ -1,6 +1,6 @@
 package io.ledgerwatch.harness.facts;
 
-import io.ledgerwatch.audit.copy.EarlierAccounts;
+import io.ledgerwatch.audit.borrowed.EarlierAccounts;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;

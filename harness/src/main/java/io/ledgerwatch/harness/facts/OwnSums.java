@@ -2,7 +2,7 @@ package io.ledgerwatch.harness.facts;
 
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.Setting;
 import java.util.Comparator;
 import java.util.List;

@@ -5,7 +5,7 @@ import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.copy.EarlierSlots;
+import io.ledgerwatch.audit.borrowed.EarlierSlots;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.function.BinaryOperator;

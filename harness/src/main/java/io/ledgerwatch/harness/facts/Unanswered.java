@@ -2,7 +2,7 @@ package io.ledgerwatch.harness.facts;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

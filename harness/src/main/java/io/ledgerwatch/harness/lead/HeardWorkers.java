@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** The worker nodes as a leader hears of them. */
-final class HeardWorkers {
+public final class HeardWorkers {
   private static final long SILENCE_NANOS = Duration.ofMillis(1500).toNanos();
 
   private record Heard(Load.Status status, long at) {}
@@ -42,7 +42,7 @@ final class HeardWorkers {
   }
 
   /** Whether some node has just told of a transfer that the store acknowledged. */
-  boolean areCommitting() {
+  public boolean areCommitting() {
     return loop.nanoTime() - acknowledgedAt < SILENCE_NANOS;
   }
 
@@ -54,16 +54,16 @@ final class HeardWorkers {
   }
 
   /** About how many transfers have committed since this leader first heard each node. */
-  long committed() {
+  public long committed() {
     return committed;
   }
 
-  int up() {
+  public int up() {
     return (int) recent().count();
   }
 
   /** How many nodes could carry load now. */
-  int able() {
+  public int able() {
     return (int) recent().filter(Load.Status::able).count();
   }
 
@@ -85,7 +85,7 @@ final class HeardWorkers {
     return recent().anyMatch(Load.Status::slotsBehind);
   }
 
-  boolean awaitAudit() {
+  public boolean awaitAudit() {
     return recent().anyMatch(Load.Status::awaitsAudit);
   }
 
@@ -101,7 +101,7 @@ final class HeardWorkers {
   }
 
   /** How many could carry load and are not late. The others' share should be taken up. */
-  int ableOnTime() {
+  public int ableOnTime() {
     return (int) heardWithin(SILENCE_NANOS).filter(Load.Status::able).count();
   }
 

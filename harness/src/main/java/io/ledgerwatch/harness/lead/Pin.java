@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's hold on the store's history. */
-final class Pin {
+public final class Pin {
   /** Outlasts the five minutes in which a commit is to be named, even if nobody renews it. */
   private static final Duration LEASE = Duration.ofMinutes(6);
 
@@ -56,12 +56,12 @@ final class Pin {
   }
 
   /** Whether load must pause, so that no pinned history is lost. */
-  boolean full() {
+  public boolean full() {
     return full;
   }
 
   /** A sentence, after a space, on why the pin cannot do its work; or nothing. */
-  String trouble() {
+  public String trouble() {
     String cause = pins.flatMap(Pins::trouble).orElse(failure);
     return cause.isEmpty() ? "" : " The store said: " + cause;
   }

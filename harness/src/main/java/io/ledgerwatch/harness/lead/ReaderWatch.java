@@ -14,18 +14,18 @@ import java.util.stream.IntStream;
  * Notices when no node asks some part of the store for single rows, so that a brief wrong read
  * there would be missed. Each question changes that area's record, whether or not it is answered.
  */
-final class ReaderWatch {
+public final class ReaderWatch {
   private final long patienceNanos;
   private List<AreaReading> areas = List.of();
   private long[] changedAt = {};
   private long seenAt;
 
   /** A fleet's readers tell the leader through relays, and its last resorts wait five seconds. */
-  ReaderWatch(boolean fleet) {
+  public ReaderWatch(boolean fleet) {
     patienceNanos = Duration.ofSeconds(fleet ? 15 : 5).toNanos();
   }
 
-  void see(long now, Reading reading) {
+  public void see(long now, Reading reading) {
     List<AreaReading> before = areas;
     areas = reading.areas();
     changedAt = Arrays.copyOf(changedAt, areas.size());
@@ -38,7 +38,7 @@ final class ReaderWatch {
   }
 
   /** Why the load must pause until a reader is back. */
-  Optional<Reason> hindrance() {
+  public Optional<Reason> hindrance() {
     return IntStream.range(0, areas.size())
         .filter(i -> seenAt - changedAt[i] > patienceNanos)
         .mapToObj(

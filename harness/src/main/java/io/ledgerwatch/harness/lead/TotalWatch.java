@@ -14,7 +14,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.copy.Present;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.facts.FactKeeper;

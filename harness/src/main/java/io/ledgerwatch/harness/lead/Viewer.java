@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.lead;
 
+import io.ledgerwatch.harness.pacing.Pacing;
+
 import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.RunState.Gauges;
 import io.ledgerwatch.audit.capture.Layout;

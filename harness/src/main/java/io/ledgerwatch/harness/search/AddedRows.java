@@ -2,7 +2,7 @@ package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.capture.Piece;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.capture.Auditors;

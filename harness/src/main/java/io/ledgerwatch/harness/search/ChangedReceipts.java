@@ -1,12 +1,14 @@
 package io.ledgerwatch.harness.search;
 
+import io.ledgerwatch.harness.loss.CopySource;
+
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Piece;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.audit.search.SlotSearch;
 import io.ledgerwatch.audit.workload.Workload;
@@ -27,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
  * the next window seems to have a bad commit. The slots at a window that had passed tell the two
  * apart: no later commit can change those. What a look finds is filed once the next has found it.
  */
-final class ChangedReceipts {
+public final class ChangedReceipts {
   private static final Duration LIMIT = Duration.ofSeconds(20);
   private static final List<String> STEPS =
       List.of("Read the slots again at a heartbeat at which the copies had agreed, twice.");
@@ -44,7 +46,7 @@ final class ChangedReceipts {
   private boolean asked;
   private boolean answered;
 
-  ChangedReceipts(CopySource source, String copy) {
+  public ChangedReceipts(CopySource source, String copy) {
     this.source = source;
     this.copy = copy;
     auditors = source.auditors();
@@ -52,12 +54,12 @@ final class ChangedReceipts {
     looks = new Looks(source.audit().scope());
   }
 
-  boolean idle() {
+  public boolean idle() {
     return !asked || !looks.isOwed(() -> answered);
   }
 
   /** Starts a look, if a commit is blamed on this copy alone. */
-  void advance() {
+  public void advance() {
     asked = asked || isBlamedAlone();
     if (!idle()) {
       looks.start(true, this::look);

@@ -2,10 +2,10 @@ package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.capture.Piece;
-import io.ledgerwatch.audit.judge.Exhibit;
-import io.ledgerwatch.audit.judge.Exhibit.Change;
-import io.ledgerwatch.audit.judge.Exhibit.Observation;
-import io.ledgerwatch.audit.judge.Exhibit.Source;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
+import io.ledgerwatch.audit.exhibit.Exhibit.Source;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Window;

@@ -1,9 +1,11 @@
 package io.ledgerwatch.harness.search;
 
+import io.ledgerwatch.harness.loss.CopySource;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.audit.Kind;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.Futures;
 import java.util.List;

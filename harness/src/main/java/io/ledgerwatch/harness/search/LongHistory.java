@@ -1,11 +1,13 @@
 package io.ledgerwatch.harness.search;
 
+import io.ledgerwatch.harness.loss.CopySource;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.capture.Piece;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.offchain.HistoryTail;
 import io.ledgerwatch.wire.Loop;
 import java.util.List;
@@ -21,11 +23,11 @@ import java.util.stream.LongStream;
  *
  * @param needed gives those changes of a part that the search needs
  */
-record LongHistory(CopySource source, String copy, UnaryOperator<HistoryTail> needed) {
+public record LongHistory(CopySource source, String copy, UnaryOperator<HistoryTail> needed) {
   private static final KeyRange HEARTBEATS = KeyRange.single(Heartbeat.KEY);
 
   /** Empty unless the copy serves all of it. */
-  CompletableFuture<Optional<HistoryTail>> after(long position) {
+  public CompletableFuture<Optional<HistoryTail>> after(long position) {
     return source
         .history(copy, KeyRange.ALL, position)
         .thenCompose(

@@ -8,7 +8,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Repeats a look, one at a time, with a pause that grows with its cost. */
-final class Looks {
+public final class Looks {
   private static final long PAUSE_NANOS = Duration.ofMillis(700).toNanos();
   private static final long LONGEST_PAUSE_NANOS = Duration.ofSeconds(4).toNanos();
 
@@ -20,12 +20,12 @@ final class Looks {
   private Object counting = false;
   private int ended;
 
-  Looks(Loop loop) {
+  public Looks(Loop loop) {
     this.loop = loop;
   }
 
   /** Starts a look if one is due. The count of looks begins anew when {@code counts} changes. */
-  void start(Object counts, Supplier<CompletableFuture<?>> look) {
+  public void start(Object counts, Supplier<CompletableFuture<?>> look) {
     ended = counts.equals(counting) ? ended : 0;
     counting = counts;
     if (busy) {
@@ -43,7 +43,7 @@ final class Looks {
         });
   }
 
-  boolean isOwed(BooleanSupplier answered) {
+  public boolean isOwed(BooleanSupplier answered) {
     return ended < MOST_OWED && !answered.getAsBoolean();
   }
 }

@@ -6,7 +6,7 @@ import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.capture.Auditors;

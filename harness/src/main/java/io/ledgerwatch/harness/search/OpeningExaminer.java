@@ -5,7 +5,7 @@ import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.Tallier;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.Futures;

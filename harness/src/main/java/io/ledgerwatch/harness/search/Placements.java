@@ -2,8 +2,8 @@ package io.ledgerwatch.harness.search;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.ledgerwatch.audit.judge.Exhibit;
-import io.ledgerwatch.audit.judge.Exhibit.Placement;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit.Placement;
 import io.ledgerwatch.harness.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -3,7 +3,7 @@ package io.ledgerwatch.harness.search;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.judge.Anomaly;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.check.Windows;

@@ -1,8 +1,11 @@
 package io.ledgerwatch.harness.search;
 
+import io.ledgerwatch.harness.loss.CopySource;
+import io.ledgerwatch.harness.loss.LackedTransfer;
+
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.judge.Anomaly;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,12 +20,12 @@ import java.util.function.Supplier;
  * seconds. A loss falls if the copy turns out to have the transfer. A wrong row on a copy that
  * misreads counts only once it has outlasted those reads.
  */
-final class Rereads {
+public final class Rereads {
   /** How long the close waits for reads that may be wrong to come right. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** One thing that reads have said, and the way to ask again. */
-  interface Claim {
+  public interface Claim {
     /** Asks once more, and files what that shows. Completes on the loop. */
     CompletableFuture<?> ask();
 
@@ -81,7 +84,7 @@ final class Rereads {
   }
 
   /** The exhibits that show a wrong read of a copy. */
-  static List<Exhibit> wrongReads(CopySource source, String copy) {
+  public static List<Exhibit> wrongReads(CopySource source, String copy) {
     return source
         .filed(Exhibit.class)
         .filter(

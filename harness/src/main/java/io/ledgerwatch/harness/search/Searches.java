@@ -1,5 +1,11 @@
 package io.ledgerwatch.harness.search;
 
+import io.ledgerwatch.harness.loss.CopySource;
+import io.ledgerwatch.harness.loss.KeptHistory;
+import io.ledgerwatch.harness.loss.LossExaminer;
+import io.ledgerwatch.harness.loss.OffChain;
+import io.ledgerwatch.harness.loss.ShardExaminer;
+
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Dispute;
 import io.ledgerwatch.audit.Heartbeat;
@@ -8,7 +14,7 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Layout;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;

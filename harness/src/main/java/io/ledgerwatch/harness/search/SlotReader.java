@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.search;
 
+import io.ledgerwatch.harness.loss.LossExaminer;
+
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
@@ -12,7 +14,7 @@ import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.copy.Present;
-import io.ledgerwatch.audit.judge.Exhibit.Slot;
+import io.ledgerwatch.audit.exhibit.Exhibit.Slot;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -29,14 +31,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads single slots on the copies, and knows which transfers each copy must hold by now. */
-final class SlotReader {
+public final class SlotReader {
   private static final Duration LIMIT = Duration.ofMillis(1500);
   private static final int MAX_HEARTBEATS = 1024;
 
   /**
    * What was known when a heartbeat was sent. A copy that shows the heartbeat must hold all of it.
    */
-  record Due(Map<Long, Long> decided, List<TransferId> overdue, LossExaminer.Known known) {}
+  public record Due(Map<Long, Long> decided, List<TransferId> overdue, LossExaminer.Known known) {}
 
   /**
    * A copy at its newest position; {@code due} is null unless it shows one of this leader's
@@ -44,7 +46,7 @@ final class SlotReader {
    *
    * @param unplaced the heartbeat that it shows, if it is read as it is for lack of a history
    */
-  record Look(String copy, long own, @Nullable Due due, @Nullable Heartbeat unplaced) {}
+  public record Look(String copy, long own, @Nullable Due due, @Nullable Heartbeat unplaced) {}
 
   private final Loop loop;
   private final Store store;
@@ -55,35 +57,35 @@ final class SlotReader {
   /** The copies that need a history to be read at a position, and whose last such read failed. */
   private final Set<String> withoutHistory = ConcurrentHashMap.newKeySet();
 
-  SlotReader(Loop loop, Store store, Auditors auditors, int slots) {
+  public SlotReader(Loop loop, Store store, Auditors auditors, int slots) {
     this.store = store;
     this.loop = loop;
     this.auditors = auditors;
     this.slots = slots;
   }
 
-  void sent(Heartbeat heartbeat, Due due) {
+  public void sent(Heartbeat heartbeat, Due due) {
     dueAt.put(heartbeat, due);
     if (dueAt.size() > MAX_HEARTBEATS) {
       dueAt.remove(dueAt.keySet().iterator().next());
     }
   }
 
-  boolean hasSent() {
+  public boolean hasSent() {
     return !dueAt.isEmpty();
   }
 
-  void forget() {
+  public void forget() {
     dueAt.clear();
   }
 
   /** The copies that answer in time. */
-  CompletableFuture<Map<String, Look>> lookAtAll() {
+  public CompletableFuture<Map<String, Look>> lookAtAll() {
     return auditors.patience().some(loop, LIMIT, auditors.layout().copies(), this::look);
   }
 
   /** A transfer's slot on each of these copies that answers in time. */
-  CompletableFuture<List<Slot>> slots(Transfer transfer, List<Look> looks) {
+  public CompletableFuture<List<Slot>> slots(Transfer transfer, List<Look> looks) {
     long key = Streams.slotKey(transfer.stream(), transfer.sequence(), slots);
     return auditors
         .patience()
@@ -101,7 +103,7 @@ final class SlotReader {
   }
 
   /** The same slots, each saying whether its member now lacks a heartbeat that it had shown. */
-  CompletableFuture<List<Slot>> withSetbacks(List<Slot> views, Transfer transfer, Shown shown) {
+  public CompletableFuture<List<Slot>> withSetbacks(List<Slot> views, Transfer transfer, Shown shown) {
     long key = Streams.slotKey(transfer.stream(), transfer.sequence(), slots);
     List<Slot> behind =
         views.stream()
@@ -125,7 +127,7 @@ final class SlotReader {
    * it also had it at that member's position: a later commit has undone it, and will reach them
    * all.
    */
-  CompletableFuture<Boolean> hasYetToReachAMember(
+  public CompletableFuture<Boolean> hasYetToReachAMember(
       Transfer lost, List<Look> looks, List<Slot> views) {
     long key = Streams.slotKey(lost.stream(), lost.sequence(), slots);
     Layout layout = auditors.layout();
@@ -182,7 +184,7 @@ final class SlotReader {
   }
 
   /** Some rows of a copy, which show no less than a look did. */
-  CompletableFuture<Capture> read(Look look, KeyRange range) {
+  public CompletableFuture<Capture> read(Look look, KeyRange range) {
     Heartbeat shown = look.unplaced();
     return shown == null
         ? auditors.read(Piece.snapshot(look.copy(), range, look.own()))

@@ -7,7 +7,7 @@ import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.judge.Anomaly;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.search.Mending;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.audit.workload.Bank;

@@ -1,12 +1,14 @@
 package io.ledgerwatch.harness.search;
 
+import io.ledgerwatch.harness.loss.CopySource;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.search.CapturedHistory;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.audit.search.WindowSearch;

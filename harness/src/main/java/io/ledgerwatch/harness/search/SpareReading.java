@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.search;
 
+import io.ledgerwatch.harness.loss.CopySource;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.KeyRange;

@@ -3,11 +3,11 @@ package io.ledgerwatch.harness.search;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.audit.judge.Exhibit;
-import io.ledgerwatch.audit.judge.Exhibit.Change;
-import io.ledgerwatch.audit.judge.Exhibit.Placement;
-import io.ledgerwatch.audit.judge.Exhibit.Shown;
-import io.ledgerwatch.audit.judge.Exhibit.Write;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.Exhibit.Placement;
+import io.ledgerwatch.audit.exhibit.Exhibit.Shown;
+import io.ledgerwatch.audit.exhibit.Exhibit.Write;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;

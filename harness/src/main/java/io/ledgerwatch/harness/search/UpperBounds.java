@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.search;
 
+import io.ledgerwatch.harness.loss.CopySource;
+
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.harness.facts.Chain;

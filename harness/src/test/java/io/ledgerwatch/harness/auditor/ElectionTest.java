@@ -2,7 +2,7 @@ package io.ledgerwatch.harness.auditor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.harness.sim.engine.World;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.facts.Facts;
-import io.ledgerwatch.harness.sim.SimNode;
-import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.wire.Out;
 import java.time.Duration;
 import java.util.ArrayList;

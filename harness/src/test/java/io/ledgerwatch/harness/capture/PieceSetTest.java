@@ -6,7 +6,7 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.Cells;
-import io.ledgerwatch.harness.sim.Specs;
+import io.ledgerwatch.harness.sim.engine.Specs;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;

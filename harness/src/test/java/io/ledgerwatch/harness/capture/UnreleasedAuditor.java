@@ -21,7 +21,7 @@ import io.ledgerwatch.audit.join.RecentReceipts;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.log.format.Codec;
-import io.ledgerwatch.harness.sim.Specs;
+import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;

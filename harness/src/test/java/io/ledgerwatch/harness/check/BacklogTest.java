@@ -17,7 +17,7 @@ import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
-import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.harness.sim.engine.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

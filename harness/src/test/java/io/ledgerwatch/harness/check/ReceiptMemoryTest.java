@@ -23,7 +23,7 @@ import io.ledgerwatch.audit.join.RecentReceipts;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.capture.ReceiptSource;
 import io.ledgerwatch.harness.facts.Progress;
-import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.harness.sim.engine.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -12,7 +12,7 @@ import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.facts.Progress;
-import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Mode;
 import java.util.List;

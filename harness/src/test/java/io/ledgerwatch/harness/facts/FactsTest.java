@@ -16,7 +16,7 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.join.Join;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.Setting;

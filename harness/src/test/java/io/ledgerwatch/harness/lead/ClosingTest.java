@@ -21,7 +21,7 @@ import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.facts.Deeds;

@@ -3,8 +3,8 @@ package io.ledgerwatch.harness.lead;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ledgerwatch.harness.sim.SimNode;
-import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Out;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.audit.capture.Tallier;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.ClosableLoop;
-import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.harness.sim.engine.World;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;

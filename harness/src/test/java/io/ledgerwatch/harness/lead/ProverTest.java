@@ -17,7 +17,7 @@ import io.ledgerwatch.harness.facts.HistoryCoverage;
 import io.ledgerwatch.harness.facts.Proof;
 import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Witnesses;
-import io.ledgerwatch.harness.sim.Specs;
+import io.ledgerwatch.harness.sim.engine.Specs;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

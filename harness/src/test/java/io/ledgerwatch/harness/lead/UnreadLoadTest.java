@@ -14,7 +14,7 @@ import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.reads.AreaReading;
 import io.ledgerwatch.harness.reads.Reading;
-import io.ledgerwatch.harness.sim.Specs;
+import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.time.RunTime;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;

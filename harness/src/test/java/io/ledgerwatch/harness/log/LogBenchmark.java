@@ -10,7 +10,7 @@ import io.ledgerwatch.harness.log.disk.FileDisk;
 import io.ledgerwatch.harness.log.node.LogNode;
 import io.ledgerwatch.harness.log.reader.LogKeeper;
 import io.ledgerwatch.harness.log.writer.QuorumLog;
-import io.ledgerwatch.harness.sim.Specs;
+import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.SocketNetwork;
 import io.ledgerwatch.wire.ThreadLoop;

@@ -3,7 +3,7 @@ package io.ledgerwatch.harness.log;
 import io.ledgerwatch.harness.log.protocol.Append;
 import io.ledgerwatch.harness.log.protocol.Listing;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
-import io.ledgerwatch.harness.sim.SimNode;
+import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Network.Handler;
 import io.ledgerwatch.wire.Out;

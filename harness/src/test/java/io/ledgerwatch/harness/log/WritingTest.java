@@ -7,7 +7,7 @@ import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.log.protocol.Epochs;
-import io.ledgerwatch.harness.sim.SimDisk;
+import io.ledgerwatch.harness.sim.engine.SimDisk;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;

@@ -10,7 +10,7 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.workload.Bank;
-import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.harness.sim.engine.World;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -1,5 +1,9 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.store.Mode;
 import org.junit.jupiter.api.Test;
@@ -17,13 +21,13 @@ class BatchedFollowerSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       modes.add(Mode.DOWNSTREAM);
       cluster.copy("follower").applyInBatchesOf(1000 * World.MILLISECOND);
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       requirePass(report);
     }
   }

@@ -1,5 +1,14 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.LenderAwaySchedule;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+import io.ledgerwatch.harness.sim.schedule.SoundSchedule;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CopyKind;
@@ -9,8 +18,8 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Verdict;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
-import io.ledgerwatch.harness.sim.LenderAwaySchedule.Harm;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
+import io.ledgerwatch.harness.sim.schedule.LenderAwaySchedule.Harm;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
@@ -42,13 +51,13 @@ class BorrowerSimulationTest {
             seed ->
                 new BugSchedule(-seed) {
                   @Override
-                  void plan() {
+                  public void plan() {
                     troubled = false;
                     underLoad(1000, 2000, () -> arm(new Plant(Bug.SKIPPED_ENTRY, "follower", 1)));
                   }
 
                   @Override
-                  void judge(RunState report) {
+                  public void judge(RunState report) {
                     super.judge(report);
                     assertThat(report.findings().get(0).accounts())
                         .hasSize(2)
@@ -66,7 +75,7 @@ class BorrowerSimulationTest {
         seed ->
             new BugSchedule(-seed) {
               @Override
-              void plan() {
+              public void plan() {
                 Bug bug = bugs.get((int) (seed % bugs.size()));
                 if (bug.fits(cluster, "primary")) {
                   underLoad(300, 4000, () -> arm(new Plant(bug, "primary", 1)));
@@ -112,7 +121,7 @@ class BorrowerSimulationTest {
                 seed ->
                     new BugSchedule(-seed) {
                       @Override
-                      void plan() {
+                      public void plan() {
                         underLoad(
                             1000,
                             3000,
@@ -140,7 +149,7 @@ class BorrowerSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public CopyKind kind(String copy) {
@@ -152,13 +161,13 @@ class BorrowerSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       long slot = Streams.slotKey(Streams.id(99, 2026), 5, spec.slots());
       underLoad(1000, 2000, () -> cluster.copy("follower").keepFromBefore(slot, "5 1 2 3"));
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(
           report.ending().verdict() == Verdict.INCONCLUSIVE
               && report.ending().reasons().get(0).text().contains("follower has \"5 1 2 3\""),
@@ -175,12 +184,12 @@ class BorrowerSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       cluster.unanswered = commit -> commit.isTransfer() && commit.version() % 7 == 0;
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       super.judge(report);
       long fenced = cluster.transfersAfter(0).stream().filter(cluster::isFenced).count();
       require(fenced == 0, Invariant.PASS_EARNED, fenced + " receipts were replaced", report);
@@ -204,12 +213,12 @@ class BorrowerSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(1000, 1100, () -> cluster.copy("follower").stall(50_000 * World.MILLISECOND));
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(
           report.ending().reasons().stream().anyMatch(one -> one.code() == ReasonCode.SLOTS_FULL),
           Invariant.PASS_EARNED,
@@ -234,7 +243,7 @@ class BorrowerSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(1000, 1100, () -> cluster.copy("follower").stall(50_000 * World.MILLISECOND));
       if (skips) {
         underLoad(1400, 1500, () -> arm(new Plant(Bug.SKIPPED_ENTRY, "follower", 1)));
@@ -242,7 +251,7 @@ class BorrowerSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       super.judge(report);
       require(
           !report.pauses().isEmpty()

@@ -1,5 +1,11 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.RunState;
@@ -56,7 +62,7 @@ class BorrowersOwnFaultSimulationTest {
             seed ->
                 new BugSchedule(-seed) {
                   @Override
-                  void plan() {
+                  public void plan() {
                     troubled = false;
                     underLoad(
                         1000, 1200, () -> cluster.copy("primary").goDown(8000 * World.MILLISECOND));
@@ -81,7 +87,7 @@ class BorrowersOwnFaultSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       List<Bug> ofOneCopy =
           Stream.of(Bug.values()).filter(bug -> bug.place() != Bug.Place.STORE).toList();
       Plant plant = draw(ofOneCopy, List.of("primary"), world.chance(0.5) ? 50 : 1);
@@ -98,18 +104,18 @@ class BorrowersOwnFaultSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(1000, 1100, () -> arm(new Plant(Bug.TORN_REPLICATION, "follower", 1)));
       underLoad(1200, 1600, () -> arm(new Plant(Bug.SKIPPED_ENTRY, "follower", 1)));
     }
 
     @Override
-    boolean mayGoUnseen(Plant plant) {
+    public boolean mayGoUnseen(Plant plant) {
       return false;
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       assertThat(plants).hasSize(2).allMatch(Plant::hasStruck);
       super.judge(report);
     }
@@ -130,7 +136,7 @@ class BorrowersOwnFaultSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           1000,
           2000,
@@ -149,7 +155,7 @@ class BorrowersOwnFaultSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       assertThat(plants).hasSize(2).allMatch(Plant::hasStruck);
       List<String> blamed =
           report.findings().stream()

@@ -1,11 +1,16 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.workload.Workload;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.SimCopy;
 import java.time.Duration;
@@ -41,7 +46,7 @@ class BorrowersSlotsSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           1000,
           1500,
@@ -66,7 +71,7 @@ class BorrowersSlotsSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       List<String> entries =
           report.findings().stream().map(one -> one.kind() + " " + one.copies()).toList();
       require(

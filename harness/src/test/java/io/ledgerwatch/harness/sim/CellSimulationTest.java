@@ -1,5 +1,15 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.LossSchedule;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+import io.ledgerwatch.harness.sim.schedule.SoundSchedule;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.ForwardingStore;
@@ -40,13 +50,13 @@ class CellSimulationTest {
                 seed ->
                     new SoundSchedule(seed, CellSimulationTest::inCells) {
                       @Override
-                      void plan() {
+                      public void plan() {
                         super.plan();
                         underLoad(1, 3000, () -> harmDeputies(this, 4));
                       }
 
                       @Override
-                      Store connect(SimNode node) {
+                      public Store connect(SimNode node) {
                         return wide(super.connect(node), spec);
                       }
                     }))
@@ -61,19 +71,19 @@ class CellSimulationTest {
                 seed ->
                     new BugSchedule(seed, CellSimulationTest::inCells) {
                       @Override
-                      void plan() {
+                      public void plan() {
                         super.plan();
                         underLoad(1, 3000, () -> harmDeputies(this, 4));
                       }
 
                       @Override
-                      Store connect(SimNode node) {
+                      public Store connect(SimNode node) {
                         return wide(super.connect(node), spec);
                       }
 
                       /** The only answer that was wrong may die with the auditor that had it. */
                       @Override
-                      boolean mayGoUnseen(Plant plant) {
+                      public boolean mayGoUnseen(Plant plant) {
                         return plant.bug().place() == Bug.Place.READ || super.mayGoUnseen(plant);
                       }
                     }))
@@ -95,7 +105,7 @@ class CellSimulationTest {
         seed ->
             new LossInCells(seed) {
               @Override
-              void judge(RunState report) {
+              public void judge(RunState report) {
                 super.judge(report);
                 assertThat(report.findings().get(0).lost().exact())
                     .as("the count is called exact")
@@ -111,7 +121,7 @@ class CellSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return wide(super.connect(node), spec);
     }
   }
@@ -143,17 +153,17 @@ class CellSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(1000, 3000, this::begin);
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return wide(super.connect(node), spec);
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       super.judge(report);
       Instant limit = Instant.EPOCH.plusNanos(struckAt).plus(PROMISE);
       require(

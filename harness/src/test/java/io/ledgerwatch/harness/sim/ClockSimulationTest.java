@@ -1,5 +1,10 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.RunState;
@@ -24,19 +29,19 @@ class ClockSimulationTest {
         seed ->
             new BugSchedule(seed) {
               @Override
-              long wallNanos() {
+              public long wallNanos() {
                 return 10_000 * world.nowNanos();
               }
 
               @Override
-              void plan() {
+              public void plan() {
                 troubled = false;
                 Plant plant = draw(List.of(Bug.LOST_ACKED_COMMIT), Cluster.COPIES, 1);
                 underLoad(300, 6000, () -> arm(plant));
               }
 
               @Override
-              void judge(RunState report) {
+              public void judge(RunState report) {
                 super.judge(report);
                 require(
                     report.findings().stream().allMatch(one -> one.lost().exact()),
@@ -58,18 +63,18 @@ class ClockSimulationTest {
     }
 
     @Override
-    long wallNanos() {
+    public long wallNanos() {
       return -world.nowNanos();
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(300, 400, () -> cluster.copy("replica-2").goDown(Long.MAX_VALUE / 4));
       underLoad(1000, 3000, () -> cluster.arm(plant));
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       if (!modes.contains(Mode.NO_HISTORY)) {
         Long bad = plant.struck().get(0).version();
         require(

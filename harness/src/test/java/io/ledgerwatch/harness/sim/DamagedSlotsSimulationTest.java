@@ -1,11 +1,14 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
 import java.util.List;
@@ -82,7 +85,7 @@ class DamagedSlotsSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       if (anotherIsDown) {
         underLoad(300, 500, () -> cluster.copy("replica-1").goDown(Long.MAX_VALUE / 4));
       }
@@ -108,7 +111,7 @@ class DamagedSlotsSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       if (!struck) {
         requirePass(report);
         return;

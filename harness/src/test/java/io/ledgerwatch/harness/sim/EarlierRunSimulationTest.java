@@ -1,5 +1,8 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.schedule.LossSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -54,12 +57,12 @@ class EarlierRunSimulationTest {
     }
 
     @Override
-    boolean hasLostRecords() {
+    public boolean hasLostRecords() {
       return true;
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       super.judge(report);
       Finding.Lost counted = report.findings().get(0).lost();
       assertThat(counted.exact()).isFalse();
@@ -77,7 +80,7 @@ class EarlierRunSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           2000,
           4000,

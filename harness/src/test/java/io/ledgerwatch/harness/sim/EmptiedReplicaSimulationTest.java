@@ -1,5 +1,9 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Keys;
@@ -32,7 +36,7 @@ class EmptiedReplicaSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           2000,
           4000,
@@ -45,7 +49,7 @@ class EmptiedReplicaSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       assertThat(report.findings()).extracting(Finding::kind).containsExactly("malformed-row");
       Finding found = report.findings().get(0);
       assertThat(found.copies()).containsExactly(VICTIM);

@@ -1,5 +1,10 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.LossSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.RunState;
@@ -30,7 +35,7 @@ class ExactLossSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           500,
           600,
@@ -53,7 +58,7 @@ class ExactLossSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       super.judge(report);
       assertThat(report.findings().get(0).lost().exact()).as("the count is called exact").isTrue();
     }

@@ -1,5 +1,12 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.ForwardingStore;
@@ -10,7 +17,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Commit;
@@ -86,7 +93,7 @@ class FirstCommitSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(300, 2000, () -> arm(new Plant(Bug.SKIPPED_ENTRY, "primary", 1)));
     }
   }
@@ -123,13 +130,13 @@ class FirstCommitSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(300, 1000, () -> cluster.arm(tear));
       afterStrike(tear, () -> cluster.copy("primary").goDown(Long.MAX_VALUE / 4));
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       Finding entry = report.findings().get(0);
       require(
           entry.badAt() >= tear.struck().get(0).version(),
@@ -152,14 +159,14 @@ class FirstCommitSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       long wait = world.chance(0.5) ? 0 : world.nanosBetween(300, 2000);
       underLoad(300, 3000, () -> cluster.arm(plant));
       afterStrike(plant, () -> world.after(wait, this::restore));
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       if (!plant.hasStruck()) {
         return;
       }
@@ -179,12 +186,12 @@ class FirstCommitSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(300, 6000, this::restore);
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(report.findings().size() == 1, Invariant.RIGHT_FINDING, "not one entry", report);
       Finding loss = report.findings().get(0);
       boolean provable = loss.firstBadCommit() != null && !modes.contains(Mode.NO_HISTORY);
@@ -204,7 +211,7 @@ class FirstCommitSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(300, 3000, () -> later(200, 800, this::backUp));
     }
 
@@ -226,7 +233,7 @@ class FirstCommitSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(report.findings().size() == 1, Invariant.RIGHT_FINDING, "not one entry", report);
       Finding loss = report.findings().get(0);
       boolean modest = !loss.firstProven() && !loss.lost().exact() && !loss.accounts().isEmpty();
@@ -248,7 +255,7 @@ class FirstCommitSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public CompletableFuture<Void> scan(
@@ -262,7 +269,7 @@ class FirstCommitSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       if (!torn.isEmpty()) {
         Finding loss = report.findings().get(0);
         require(
@@ -286,7 +293,7 @@ class FirstCommitSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(300, 3000, this::loseReplies);
     }
 
@@ -304,7 +311,7 @@ class FirstCommitSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       Finding.Lost said = report.findings().get(0).lost();
       long truly = lost.stream().filter(Commit::isTransfer).count();
       require(
@@ -323,7 +330,7 @@ class FirstCommitSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(300, 6000, this::restore);
       watch();
     }
@@ -340,7 +347,7 @@ class FirstCommitSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(
           report.findings().get(0).copies().equals(Cluster.COPIES),
           Invariant.RIGHT_FINDING,
@@ -360,7 +367,7 @@ class FirstCommitSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(300, 1000, () -> cluster.arm(lie));
       afterStrike(lie, () -> world.after(500 * World.MILLISECOND, () -> cluster.arm(tear)));
       afterStrike(
@@ -372,7 +379,7 @@ class FirstCommitSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       for (Finding entry : report.findings()) {
         require(!entry.firstProven(), Invariant.RIGHT_FINDING, lie.toString(), report);
         world.mark("the later one named");

@@ -1,5 +1,9 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.ForwardingStore;
@@ -9,7 +13,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Streams;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Commit;
 import io.ledgerwatch.harness.sim.store.Mode;
@@ -60,12 +64,12 @@ class FirstMemberGoneSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(300, 2000, () -> arm(plant));
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public CompletableFuture<Rows> read(String copy, long version, long[] keys) {
@@ -89,7 +93,7 @@ class FirstMemberGoneSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(report.findings().size() == 1, Invariant.RIGHT_FINDING, "not one entry", report);
       Finding entry = report.findings().get(0);
       long bad = plant.struck().get(0).version();
@@ -112,7 +116,7 @@ class FirstMemberGoneSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           300,
           2000,
@@ -128,7 +132,7 @@ class FirstMemberGoneSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       for (Finding entry : report.findings()) {
         require(
             entry.badAt() >= damagedAt && !entry.summary().contains(" " + Finding.UNBOUNDED),

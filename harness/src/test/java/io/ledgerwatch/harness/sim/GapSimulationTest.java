@@ -1,5 +1,14 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.schedule.CollectedGapSchedule;
+import io.ledgerwatch.harness.sim.schedule.CommonGapSchedule;
+import io.ledgerwatch.harness.sim.schedule.LostHistorySchedule;
+import io.ledgerwatch.harness.sim.schedule.ReplacedAgainSchedule;
+import io.ledgerwatch.harness.sim.schedule.ReseedSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+import io.ledgerwatch.harness.sim.schedule.StaleLeaderSchedule;
+import io.ledgerwatch.harness.sim.schedule.SwapSchedule;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.harness.sim.store.Mode;

@@ -1,11 +1,17 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.schedule.AbsentCopySchedule;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.LossSchedule;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.TwoBugsSchedule;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.evidence.Evidence;
 import io.ledgerwatch.audit.evidence.UnreadableEvidenceException;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Filings;
 import io.ledgerwatch.audit.judge.Grouping;

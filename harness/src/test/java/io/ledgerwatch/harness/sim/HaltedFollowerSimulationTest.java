@@ -1,5 +1,10 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CopyKind;
@@ -8,7 +13,7 @@ import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.kit.KnownSecrets;
 import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
 import java.io.IOException;
@@ -61,7 +66,7 @@ class HaltedFollowerSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(outcast.connect(node, super.connect(node))) {
         @Override
         public CopyKind kind(String copy) {
@@ -80,7 +85,7 @@ class HaltedFollowerSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           1000,
           2000,
@@ -96,7 +101,7 @@ class HaltedFollowerSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       boolean blamed =
           report.findings().size() == 1
               && report.findings().get(0).copies().equals(List.of(FOLLOWER));

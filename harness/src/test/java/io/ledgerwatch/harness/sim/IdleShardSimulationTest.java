@@ -1,5 +1,10 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.Changes;
@@ -32,13 +37,13 @@ class IdleShardSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(500, 1000, () -> backup = cluster.version());
       underLoad(4000, 4500, () -> end = backup);
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public Optional<ShardLogs> shards() {
@@ -48,7 +53,7 @@ class IdleShardSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(
           report.findings().stream()
               .anyMatch(

@@ -1,9 +1,14 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
@@ -26,12 +31,12 @@ class LaggingReplicaSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return replica.connect(node, super.connect(node));
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           500,
           2000,
@@ -44,7 +49,7 @@ class LaggingReplicaSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(
           report.findings().stream().noneMatch(one -> one.kind().equals(Kind.SPLIT_BRAIN.label())),
           Invariant.RIGHT_FINDING,

@@ -1,5 +1,11 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+import io.ledgerwatch.harness.sim.schedule.SoundSchedule;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.ForwardingSnapshot;
@@ -62,7 +68,7 @@ class LargeBankSimulationTest {
         seed ->
             new Forgotten(seed, LAST - 1, LAST) {
               @Override
-              void judge(RunState report) {
+              public void judge(RunState report) {
                 assertThat(report.findings())
                     .singleElement()
                     .satisfies(
@@ -134,7 +140,7 @@ class LargeBankSimulationTest {
     }
 
     @Override
-    final Store connect(SimNode node) {
+    public final Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public CompletableFuture<Void> fill(KeyRange range, byte[] value) {
@@ -182,10 +188,10 @@ class LargeBankSimulationTest {
     }
 
     @Override
-    void plan() {}
+    public void plan() {}
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       super.judge(report);
       world.mark("passed");
     }
@@ -202,7 +208,7 @@ class LargeBankSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       cluster
           .copy(COPY)
           .applyAt(at -> at < FILL_NANOS ? at * (APPLY_NANOS / FILL_NANOS) : APPLY_NANOS);
@@ -223,7 +229,7 @@ class LargeBankSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(1000, 1100, () -> List.of(scanning, listing).forEach(Set::clear));
     }
 
@@ -248,7 +254,7 @@ class LargeBankSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       super.judge(report);
       assertThat(scanning).hasSize(spec.auditors().size() - 1);
       assertThat(listing).hasSize(1);
@@ -267,7 +273,7 @@ class LargeBankSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           5000,
           6000,
@@ -284,7 +290,7 @@ class LargeBankSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(
           report.findings().stream()
               .flatMap(finding -> finding.accounts().stream())
@@ -339,7 +345,7 @@ class LargeBankSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       super.judge(report);
       // The comparisons that were under way when the load ended are not waited for.
       assertThat(world.nowNanos()).isLessThan(TAKES.multipliedBy(2).toNanos());
@@ -353,7 +359,7 @@ class LargeBankSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(7000, 7100, () -> slow = true);
     }
   }
@@ -366,7 +372,7 @@ class LargeBankSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           3000,
           3500,
@@ -377,7 +383,7 @@ class LargeBankSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       requirePass(report);
       assertThat(begun.get(deposed).subList(0, Cluster.COPIES.size()))
           .allMatch(CompletableFuture::isCompletedExceptionally);
@@ -395,7 +401,7 @@ class LargeBankSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(7800, 7900, () -> slowFrom = world.nowNanos());
     }
 

@@ -1,5 +1,8 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Finding;
@@ -24,13 +27,13 @@ class LargerBankSimulationTest {
             seed ->
                 new LargerBank(seed) {
                   @Override
-                  void plan() {
+                  public void plan() {
                     super.plan();
                     underLoad(1000, 4000, () -> keep(2));
                   }
 
                   @Override
-                  void judge(RunState report) {
+                  public void judge(RunState report) {
                     assertThat(report.findings())
                         .extracting(Finding::copies)
                         .containsExactly(List.of("follower"));
@@ -46,7 +49,7 @@ class LargerBankSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       keep(0);
       keep(1);
     }
@@ -56,7 +59,7 @@ class LargerBankSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       requirePass(report);
       assertThat(report.notChecked()).anyMatch(line -> line.contains("larger bank"));
     }

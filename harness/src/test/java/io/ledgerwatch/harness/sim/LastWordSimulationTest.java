@@ -1,5 +1,12 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.ForwardingStore;
@@ -78,10 +85,10 @@ class LastWordSimulationTest {
     }
 
     @Override
-    void plan() {}
+    public void plan() {}
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public CompletableFuture<Rows> read(String copy, long position, long[] keys) {
@@ -117,7 +124,7 @@ class LastWordSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       if (world.markers().containsKey("misread")) {
         require(
             report.ending().verdict() == Verdict.FAIL,
@@ -173,7 +180,7 @@ class LastWordSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       List<String> all = Roster.of(spec).all();
       underLoad(1000, 2000, () -> tell(world.node(all.get(all.size() - 1))));
     }
@@ -192,7 +199,7 @@ class LastWordSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       requirePass(report);
       assertThat(report.notChecked()).contains(SENTENCE);
     }

@@ -1,5 +1,11 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.store.Mode;
@@ -68,7 +74,7 @@ class LastingReadFaultSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(2000, 5000, this::strike);
     }
 
@@ -81,7 +87,7 @@ class LastingReadFaultSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       List<String> entries =
           report.findings().stream()
               .map(one -> one.kind() + " " + one.copies() + " " + one.firstBadCommit())

@@ -1,5 +1,9 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.RunState;
@@ -36,7 +40,7 @@ class LateHostSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       keepAway(true);
       world.after(
           120_000 * World.MILLISECOND,
@@ -51,7 +55,7 @@ class LateHostSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       requirePass(report);
     }
   }

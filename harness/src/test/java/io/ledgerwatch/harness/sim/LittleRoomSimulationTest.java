@@ -1,5 +1,15 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.LossSchedule;
+import io.ledgerwatch.harness.sim.schedule.OffChainSchedule;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.ReasonCode;
@@ -83,7 +93,7 @@ class LittleRoomSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(2000, 5000, () -> arm(new Plant(Bug.LOST_ACKED_COMMIT, null, 1)));
     }
   }
@@ -97,7 +107,7 @@ class LittleRoomSimulationTest {
     }
 
     @Override
-    Executor slowWork(SimNode node) {
+    public Executor slowWork(SimNode node) {
       AtomicLong freeAt = new AtomicLong();
       return task -> {
         boolean found = !state(node.self()).findings().isEmpty();
@@ -108,7 +118,7 @@ class LittleRoomSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       super.judge(report);
       require(
           report.findings().get(0).firstProven()

@@ -1,5 +1,10 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
@@ -85,7 +90,7 @@ class LongEmptyReadsSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           2000,
           3000,
@@ -95,7 +100,7 @@ class LongEmptyReadsSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(!report.findings().isEmpty(), Broken.Invariant.RIGHT_FINDING, "no entry", report);
       require(
           report.findings().stream()

@@ -1,5 +1,13 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimLauncher;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.SimStore;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Commits;
@@ -13,7 +21,7 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.facts.Outages;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -117,15 +125,15 @@ class LongPauseSimulationTest {
     }
 
     @Override
-    Duration maxPause(RunSpec drawn) {
+    public Duration maxPause(RunSpec drawn) {
       return Duration.ofSeconds(8);
     }
 
     @Override
-    void plan() {}
+    public void plan() {}
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public CompletableFuture<Commits> commit(Transactions batch) {
@@ -148,7 +156,7 @@ class LongPauseSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(
           report.ending().reasons().stream().anyMatch(one -> one.text().contains("nearly all")),
           Invariant.SETTLES,
@@ -176,12 +184,12 @@ class LongPauseSimulationTest {
     }
 
     @Override
-    Duration maxPause(RunSpec drawn) {
+    public Duration maxPause(RunSpec drawn) {
       return Duration.ofSeconds(2);
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           5000,
           6000,
@@ -194,7 +202,7 @@ class LongPauseSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       requirePass(report);
     }
   }
@@ -224,12 +232,12 @@ class LongPauseSimulationTest {
     }
 
     @Override
-    Duration maxPause(RunSpec drawn) {
+    public Duration maxPause(RunSpec drawn) {
       return Duration.ofSeconds(15);
     }
 
     @Override
-    void plan() {
+    public void plan() {
       new SimLauncher(this);
       underLoad(1000, 1500, () -> armed = true);
     }
@@ -245,7 +253,7 @@ class LongPauseSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       Store store = super.connect(node);
       return new ForwardingStore(store) {
         @Override
@@ -294,7 +302,7 @@ class LongPauseSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(
           report.ending().verdict() == Verdict.INCONCLUSIVE
               && report.ending().reasons().get(0).text().contains("paused for longer")
@@ -318,12 +326,12 @@ class LongPauseSimulationTest {
     }
 
     @Override
-    Duration maxPause(RunSpec drawn) {
+    public Duration maxPause(RunSpec drawn) {
       return Duration.ofSeconds(20);
     }
 
     @Override
-    void plan() {
+    public void plan() {
       new SimLauncher(this);
       underLoad(
           1000,
@@ -346,7 +354,7 @@ class LongPauseSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       requirePass(report);
       require(
           report.pauses().stream().filter(pause -> pause.millis() > 9000).count() == 2,
@@ -380,13 +388,13 @@ class LongPauseSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       new SimLauncher(this);
       underLoad(1000, 1500, () -> killAll(this, MILLIS));
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(
           report.pauses().stream().anyMatch(pause -> pause.millis() >= MILLIS),
           Invariant.PASS_EARNED,
@@ -410,7 +418,7 @@ class LongPauseSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(1000, 1500, () -> Specs.nodes(spec).forEach(this::freeze));
     }
 
@@ -421,7 +429,7 @@ class LongPauseSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       requirePass(report);
       require(
           report.pauses().stream().anyMatch(pause -> pause.millis() > workersMillis - 500),
@@ -444,7 +452,7 @@ class LongPauseSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           200,
           500,
@@ -470,7 +478,7 @@ class LongPauseSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public CompletableFuture<Commits> commit(Transactions batch) {
@@ -489,7 +497,7 @@ class LongPauseSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       requirePass(report);
       long paused = report.pauses().stream().mapToLong(RunState.Pause::millis).sum();
       require(paused > 5000, Invariant.PASS_EARNED, "it was counted as load", report);
@@ -512,12 +520,12 @@ class LongPauseSimulationTest {
     }
 
     @Override
-    Duration maxPause(RunSpec drawn) {
+    public Duration maxPause(RunSpec drawn) {
       return Duration.ofSeconds(2);
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(200, 500, this::cutOff);
     }
 
@@ -534,7 +542,7 @@ class LongPauseSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       if (ofAll) {
         require(
             report.ending().verdict() == Verdict.INCONCLUSIVE

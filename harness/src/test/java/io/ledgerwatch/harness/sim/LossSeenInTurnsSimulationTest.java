@@ -1,5 +1,9 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.ForwardingStore;
@@ -30,12 +34,12 @@ class LossSeenInTurnsSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(300, 2000, () -> arm(new Plant(Bug.LOST_ACKED_COMMIT, null, 1)));
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public CompletableFuture<Void> scan(

@@ -1,5 +1,9 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.harness.sim.store.Bug;
@@ -29,7 +33,7 @@ class LostSearchSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(300, 3000, () -> arm(plant));
       when(plant::hasStruck, () -> cluster.copy(plant.copy).goDown(4000 * World.MILLISECOND));
       when(

@@ -1,5 +1,10 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,7 +69,7 @@ class MadeUpReadsSimulationTest {
             new Lying(seed, Told.IN_READS_THAT_MAY_BE_STALE, MadeUpReadsSimulationTest::tooHigh) {
               /** The account may have had that balance before the history that is left. */
               @Override
-              void judge(RunState report) {
+              public void judge(RunState report) {
                 assertThat(report.findings()).isEmpty();
                 assertThat(report.ending().reasons())
                     .extracting(Reason::code)
@@ -146,7 +151,7 @@ class MadeUpReadsSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(3000, 3100, () -> lying = true);
       underLoad(7000, 7100, () -> lying = false);
     }
@@ -178,7 +183,7 @@ class MadeUpReadsSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public Set<Promise> promises() {
@@ -220,7 +225,7 @@ class MadeUpReadsSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       List<String> kinds = report.findings().stream().map(Finding::kind).distinct().toList();
       require(
           kinds.equals(List.of("wrong-read")),

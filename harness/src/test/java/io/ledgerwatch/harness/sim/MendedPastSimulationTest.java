@@ -1,5 +1,13 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+import io.ledgerwatch.harness.sim.schedule.WrongAnswerSchedule;
+
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.ForwardingStore;
@@ -94,7 +102,7 @@ class MendedPastSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           2000,
           Specs.LOAD.toMillis() - 2000,
@@ -112,7 +120,7 @@ class MendedPastSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(
           report.ending().reasons().stream()
               .anyMatch(
@@ -129,7 +137,7 @@ class MendedPastSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public List<KeyRange> partitions() {

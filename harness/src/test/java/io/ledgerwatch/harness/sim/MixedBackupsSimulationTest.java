@@ -1,5 +1,9 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Finding;
@@ -42,7 +46,7 @@ class MixedBackupsSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(500, 1000, () -> older = cluster.version());
       underLoad(2000, 2500, () -> newer = cluster.version());
       underLoad(4000, 4500, this::restore);
@@ -69,7 +73,7 @@ class MixedBackupsSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       List<String> told = new ArrayList<>();
       for (Finding entry : report.findings()) {
         told.addAll(entry.copies());

@@ -1,5 +1,11 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+import io.ledgerwatch.harness.sim.schedule.WrongAnswerSchedule;
+
 import io.ledgerwatch.api.ForwardingSnapshot;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.Rows;
@@ -37,12 +43,12 @@ class NegativeReadSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(2000, 3000, () -> armed = true);
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       List<String> found =
           report.findings().stream().map(one -> one.kind() + " " + one.copies()).toList();
       require(
@@ -53,7 +59,7 @@ class NegativeReadSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public Optional<Snapshots> snapshots() {

@@ -1,5 +1,11 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Store;
@@ -9,7 +15,7 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.capture.AuditorRoom;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Commit;
 import io.ledgerwatch.harness.sim.store.Mode;
@@ -58,7 +64,7 @@ class NoMoreHistorySimulationTest {
               }
 
               @Override
-              void judge(RunState report) {
+              public void judge(RunState report) {
                 require(!report.findings().isEmpty(), Invariant.RIGHT_FINDING, "no entry", report);
                 Finding entry = report.findings().get(0);
                 require(
@@ -90,7 +96,7 @@ class NoMoreHistorySimulationTest {
               }
 
               @Override
-              void judge(RunState report) {
+              public void judge(RunState report) {
                 require(
                     !report.findings().isEmpty()
                         && report.ending().reasons().stream()
@@ -116,7 +122,7 @@ class NoMoreHistorySimulationTest {
                   }
 
                   @Override
-                  void judge(RunState report) {
+                  public void judge(RunState report) {
                     require(
                         !report.findings().isEmpty(),
                         Invariant.RIGHT_FINDING,
@@ -154,7 +160,7 @@ class NoMoreHistorySimulationTest {
               }
 
               @Override
-              void judge(RunState report) {
+              public void judge(RunState report) {
                 require(
                     report.findings().stream()
                         .map(Finding::copies)
@@ -180,7 +186,7 @@ class NoMoreHistorySimulationTest {
               }
 
               @Override
-              void judge(RunState report) {
+              public void judge(RunState report) {
                 Finding.Lost said =
                     report.findings().isEmpty() ? null : report.findings().get(0).lost();
                 long told = lost.stream().filter(this::isRemembered).count();
@@ -215,7 +221,7 @@ class NoMoreHistorySimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public Optional<RowHistory> history() {
@@ -231,7 +237,7 @@ class NoMoreHistorySimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           1000,
           2000,
@@ -254,7 +260,7 @@ class NoMoreHistorySimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(
           report.ending().verdict() == Verdict.INCONCLUSIVE,
           Invariant.NO_FALSE_ALARM,

@@ -1,5 +1,11 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.Schedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+import io.ledgerwatch.harness.sim.schedule.SoundSchedule;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CopyState;
@@ -34,7 +40,7 @@ class NoTokensSimulationTest {
   private static Schedule withAPausedAuditor(long seed, boolean newLeader) {
     return new QuietFailover(seed) {
       @Override
-      void failOver(long lasts) {
+      public void failOver(long lasts) {
         super.failOver(lasts);
         world.after(
             lasts / 8, () -> faults.pause(oneOf(spec.auditors()), 7000 * World.MILLISECOND));
@@ -60,7 +66,7 @@ class NoTokensSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(1000, Specs.LOAD.toMillis() - 1000, () -> failOver(world.nanosBetween(2500, 5000)));
     }
   }

@@ -1,5 +1,9 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.schedule.MembersGapSchedule;
+import io.ledgerwatch.harness.sim.schedule.OffChainSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.harness.sim.store.Mode;

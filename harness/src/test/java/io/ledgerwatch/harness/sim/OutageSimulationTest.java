@@ -1,5 +1,11 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.LatestRows;
@@ -10,7 +16,7 @@ import io.ledgerwatch.audit.Outage.Cause;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.facts.Outages;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -122,7 +128,7 @@ class OutageSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       long from = trouble == Trouble.LOAD_ENDS ? Specs.LOAD.toMillis() - 2500 : 1000;
       underLoad(
           from,
@@ -204,7 +210,7 @@ class OutageSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public CompletableFuture<Commits> commit(Transactions batch) {
@@ -231,7 +237,7 @@ class OutageSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       requirePass(report);
       List<Outage> outages = Outages.of(everSaved.get(everSaved.size() - 1).facts());
       long stores =

@@ -1,5 +1,13 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+import io.ledgerwatch.harness.sim.schedule.SoundSchedule;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CopyState;
@@ -162,7 +170,7 @@ class OwnTotalSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       long at = strike == Strike.TORN_AS_LOAD_ENDS ? Specs.LOAD.toMillis() - 600 : 2000;
       underLoad(at, at + 100, () -> armed = true);
       if (strike == Strike.TORN_WHILE_ANOTHER_COPY_IS_DOWN) {
@@ -232,7 +240,7 @@ class OwnTotalSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       if (strike == Strike.REFUSED) {
         assertThat(report.ending().reasons())
             .extracting(Reason::text)
@@ -271,10 +279,10 @@ class OwnTotalSimulationTest {
     }
 
     @Override
-    void plan() {}
+    public void plan() {}
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       Supplier<OwnTotal.Answer> sum =
           () ->
               new OwnTotal.Answer(
@@ -299,7 +307,7 @@ class OwnTotalSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       if (error != 0) {
         assertThat(report.findings()).extracting(Finding::kind).containsExactly("wrong-read");
         return;
@@ -323,10 +331,10 @@ class OwnTotalSimulationTest {
     }
 
     @Override
-    void plan() {}
+    public void plan() {}
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       Store store = super.connect(node);
       OwnTotal.Query quick = store.ownTotals().get(0).query();
       return new ForwardingStore(store) {
@@ -377,7 +385,7 @@ class OwnTotalSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       assertThat(failed).isZero();
       assertThat(pinned).isPositive();
       requirePass(report);
@@ -412,7 +420,7 @@ class OwnTotalSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           2000,
           2100,
@@ -441,7 +449,7 @@ class OwnTotalSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public List<OwnTotal> ownTotals() {
@@ -487,7 +495,7 @@ class OwnTotalSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       if (how == Restart.WITH_ITS_ROWS) {
         assertThat(report.findings()).extracting(Finding::kind).containsExactly("wrong-read");
       } else {

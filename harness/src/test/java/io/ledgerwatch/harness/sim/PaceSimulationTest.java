@@ -1,5 +1,14 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.schedule.BusyLeaderSchedule;
+import io.ledgerwatch.harness.sim.schedule.DistantCopySchedule;
+import io.ledgerwatch.harness.sim.schedule.FixedWaitSchedule;
+import io.ledgerwatch.harness.sim.schedule.LateAuditSchedule;
+import io.ledgerwatch.harness.sim.schedule.OverloadSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+import io.ledgerwatch.harness.sim.schedule.SlowingSchedule;
+import io.ledgerwatch.harness.sim.schedule.StoppedAuditSchedule;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.Stream;

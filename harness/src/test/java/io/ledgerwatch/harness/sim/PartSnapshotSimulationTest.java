@@ -1,5 +1,11 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -115,7 +121,7 @@ class PartSnapshotSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(
           !killed || report.ending().verdict() != Verdict.PASS,
           Broken.Invariant.PASS_EARNED,
@@ -147,7 +153,7 @@ class PartSnapshotSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       if (report.findings().toString().contains("the intent log give")) {
         world.mark("named by the log");
       }
@@ -178,12 +184,12 @@ class PartSnapshotSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(100, 200, () -> armed = true);
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public CompletableFuture<Void> scan(
@@ -228,7 +234,7 @@ class PartSnapshotSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       if (wrong) {
         boolean passed = report.ending().verdict() == Verdict.PASS;
         require(!passed, Broken.Invariant.PASS_EARNED, "a wrong row was read", report);

@@ -1,5 +1,14 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.LossSchedule;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+import io.ledgerwatch.harness.sim.schedule.SoundSchedule;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CheckQuery;
@@ -9,7 +18,7 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.audit.workload.Terms;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Commit;
 import io.ledgerwatch.harness.sim.store.Mode;
@@ -155,12 +164,12 @@ class PaymentSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(300, 5000, () -> cluster.teller.flaw = flaw);
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       if (cluster.teller.struck().isEmpty()) {
         requirePass(report);
         return;
@@ -203,7 +212,7 @@ class PaymentSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           4000,
           7900,
@@ -216,7 +225,7 @@ class PaymentSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       Finding entry = onlyEntry(report);
       require(
           bounds(entry, cluster.teller.damaged.get(member) + 1)
@@ -237,12 +246,12 @@ class PaymentSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       cluster.teller.queryNanos = spec.maxPause().plusSeconds(5).toNanos();
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       requirePass(report);
       require(
           report.pauses().isEmpty() && world.nowNanos() < 2.5 * cluster.teller.queryNanos,
@@ -259,12 +268,12 @@ class PaymentSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(5000, 7000, () -> cluster.teller.failingOn = "replica-1");
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(
           report.ending().verdict() == Verdict.INCONCLUSIVE
               && report

@@ -1,5 +1,13 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.BusySearchSchedule;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.ForwardingStore;
@@ -67,7 +75,7 @@ class ReadSimulationTest {
     }
 
     @Override
-    void plan() {}
+    public void plan() {}
 
     CompletableFuture<List<Snapshots.Mismatch>> compare() {
       return CompletableFuture.completedFuture(List.of());
@@ -90,7 +98,7 @@ class ReadSimulationTest {
     }
 
     @Override
-    final Store connect(SimNode node) {
+    public final Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public Optional<Snapshots> snapshots() {
@@ -144,7 +152,7 @@ class ReadSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       long end = Specs.LOAD.toMillis() - 100;
       underLoad(world.chance(0.7) ? end - 100 : 300, end, () -> planted = true);
     }
@@ -156,7 +164,7 @@ class ReadSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       List<String> found =
           report.findings().stream().map(one -> one.kind() + " " + one.copies()).toList();
       require(
@@ -178,7 +186,7 @@ class ReadSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       requireInconclusive(
           report, ReasonCode.CLOSING_INCOMPLETE, COPY + " (to be read by its index");
     }
@@ -195,7 +203,7 @@ class ReadSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       requireInconclusive(
           report, ReasonCode.TOO_LITTLE_READING, COPY + " answered reads of single rows for 0 ms");
     }
@@ -208,18 +216,18 @@ class ReadSimulationTest {
 
     /** Every wall clock is set back by five seconds while the copy is away. */
     @Override
-    long wallNanos() {
+    public long wallNanos() {
       long now = world.nowNanos();
       return now < 12_000 * World.MILLISECOND ? now : now - 5000 * World.MILLISECOND;
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(1, 100, () -> cluster.copy(COPY).goDown(Specs.LOAD.multipliedBy(2).toNanos()));
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       requirePass(report);
       long beyond = report.reads().longestUnreadMillis() - 2 * Specs.LOAD.toMillis();
       require(

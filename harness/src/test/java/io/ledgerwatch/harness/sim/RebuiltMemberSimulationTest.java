@@ -1,9 +1,16 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.workload.Bank;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
@@ -55,12 +62,12 @@ class RebuiltMemberSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return outcast.connect(node, super.connect(node));
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(500, 1000, () -> backup = cluster.copy(MEMBER).version());
       underLoad(
           3500,
@@ -78,7 +85,7 @@ class RebuiltMemberSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       long first = cluster.transfersAfter(backup).get(0).version();
       require(
           report.findings().size() == 1
@@ -100,7 +107,7 @@ class RebuiltMemberSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           1000,
           2000,
@@ -111,7 +118,7 @@ class RebuiltMemberSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       Long first = skips.struck().get(0).version();
       require(
           report.findings().stream().anyMatch(entry -> first.equals(entry.firstBadCommit())),
@@ -131,12 +138,12 @@ class RebuiltMemberSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return outcast.connect(node, super.connect(node));
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           1000,
           2000,

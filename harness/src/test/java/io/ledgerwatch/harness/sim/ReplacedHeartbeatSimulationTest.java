@@ -1,9 +1,13 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.UnheardHeartbeats;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +35,7 @@ class ReplacedHeartbeatSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(1000, 2000, () -> strikeSoon(0));
     }
 
@@ -48,7 +52,7 @@ class ReplacedHeartbeatSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       if (struck && loses) {
         require(
             report.findings().stream().anyMatch(one -> one.kind().equals("lost-history")),

@@ -1,5 +1,13 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.ForwardingStore;
@@ -57,7 +65,7 @@ class RereadSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       troubled = false;
       String absent = oneOf(List.of("replica-1", "follower"));
       boolean early = world.chance(0.4);
@@ -93,7 +101,7 @@ class RereadSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public CompletableFuture<Void> scan(
@@ -126,7 +134,7 @@ class RereadSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       if (copyDown) {
         underLoad(1000, 1100, () -> cluster.copy("replica-1").goDown(27_000 * World.MILLISECOND));
       }
@@ -141,7 +149,7 @@ class RereadSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public Optional<RowHistory> history() {
@@ -158,7 +166,7 @@ class RereadSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       assertThat(killed).isTrue();
       requirePass(report);
       require(!reread, Broken.Invariant.SETTLES, "old history was read again", report);

@@ -1,11 +1,16 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.workload.Bank;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
 import io.ledgerwatch.testing.KnownIssue;
@@ -118,7 +123,7 @@ class RestoredFollowerSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       SimCopy follower = cluster.copy("follower");
       underLoad(backupMillis, backupMillis + 1000, () -> backup = follower.version());
       if (world.chance(0.5)) {
@@ -138,7 +143,7 @@ class RestoredFollowerSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       long first = cluster.transfersAfter(backup).get(0).version();
       String truly = "; the first lost transfer is at " + first;
       require(

@@ -1,5 +1,11 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
@@ -7,7 +13,7 @@ import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
 import java.util.List;
@@ -57,13 +63,13 @@ class RolledBackBoundSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       long late = Specs.LOAD.toMillis() - 300;
       underLoad(late, late + 1, () -> world.after(400 * World.MILLISECOND, () -> armed = true));
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public Optional<Snapshots> snapshots() {
@@ -90,7 +96,7 @@ class RolledBackBoundSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(damagedAt > 0, Invariant.RIGHT_FINDING, "no scan followed the load", report);
       require(
           report.findings().size() == 1 && report.findings().get(0).copies().equals(List.of(name)),

@@ -1,5 +1,22 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.schedule.AbsentCopySchedule;
+import io.ledgerwatch.harness.sim.schedule.BookkeepingSchedule;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.CrashSchedule;
+import io.ledgerwatch.harness.sim.schedule.DisksSchedule;
+import io.ledgerwatch.harness.sim.schedule.LeaderChurnSchedule;
+import io.ledgerwatch.harness.sim.schedule.LongAbsenceSchedule;
+import io.ledgerwatch.harness.sim.schedule.LossSchedule;
+import io.ledgerwatch.harness.sim.schedule.LostDisksSchedule;
+import io.ledgerwatch.harness.sim.schedule.RivalLeadersSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+import io.ledgerwatch.harness.sim.schedule.SecondBugSchedule;
+import io.ledgerwatch.harness.sim.schedule.SkipAndLossSchedule;
+import io.ledgerwatch.harness.sim.schedule.SoundSchedule;
+import io.ledgerwatch.harness.sim.schedule.TwoBugsSchedule;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.harness.sim.store.Bug;

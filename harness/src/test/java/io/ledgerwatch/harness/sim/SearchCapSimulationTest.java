@@ -1,5 +1,10 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.workload.Bank;
@@ -68,7 +73,7 @@ class SearchCapSimulationTest {
               seed ->
                   new BugSchedule(seed, SearchCapSimulationTest::busy) {
                     @Override
-                    void plan() {
+                    public void plan() {
                       troubled = false;
                       reading = false;
                       room = new AuditorRoom(ANY, ANY, answerBytes, ANY, ANY, ANY);
@@ -77,7 +82,7 @@ class SearchCapSimulationTest {
                     }
 
                     @Override
-                    void judge(RunState report) {
+                    public void judge(RunState report) {
                       require(
                           report.findings().stream()
                               .allMatch(entry -> entry.copies().equals(List.of("replica-2"))),
@@ -97,7 +102,7 @@ class SearchCapSimulationTest {
             seed ->
                 new BugSchedule(seed, SearchCapSimulationTest::busy) {
                   @Override
-                  void plan() {
+                  public void plan() {
                     troubled = false;
                     reading = false;
                     room = new AuditorRoom(ANY, ANY, 400, ANY, ANY, ANY);
@@ -105,7 +110,7 @@ class SearchCapSimulationTest {
                   }
 
                   @Override
-                  void judge(RunState report) {
+                  public void judge(RunState report) {
                     Finding entry = report.findings().get(0);
                     require(
                         Bug.TORN_COMMIT.isCalled(entry.kind())
@@ -127,7 +132,7 @@ class SearchCapSimulationTest {
             seed ->
                 new BugSchedule(seed, SearchCapSimulationTest::busy) {
                   @Override
-                  void plan() {
+                  public void plan() {
                     troubled = false;
                     reading = false;
                     room = new AuditorRoom(ANY, ANY, 1500, ANY, ANY, ANY);
@@ -135,7 +140,7 @@ class SearchCapSimulationTest {
                   }
 
                   @Override
-                  void judge(RunState report) {
+                  public void judge(RunState report) {
                     require(
                         report.findings().stream()
                             .filter(Finding::firstProven)
@@ -177,7 +182,7 @@ class SearchCapSimulationTest {
             seed ->
                 new BugSchedule(seed, change) {
                   @Override
-                  void plan() {
+                  public void plan() {
                     troubled = false;
                     reading = false;
                     room = new AuditorRoom(ANY, ANY, answerBytes, ANY, ANY, ANY);
@@ -186,7 +191,7 @@ class SearchCapSimulationTest {
 
                   /** With no history, the usual judge is content with bounds. */
                   @Override
-                  void judge(RunState report) {
+                  public void judge(RunState report) {
                     super.judge(report);
                     require(
                         plants.get(0).bug() == Bug.BIT_ROT

@@ -1,5 +1,8 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.workload.Workload;
@@ -20,7 +23,7 @@ class SecondRunSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       modes.remove(Mode.NO_OLD_READS);
       modes.add(Mode.NO_HISTORY);
       modes.add(Mode.DOWNSTREAM);
@@ -40,7 +43,7 @@ class SecondRunSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       requirePass(report);
     }
   }

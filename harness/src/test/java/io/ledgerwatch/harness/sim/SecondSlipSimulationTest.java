@@ -1,5 +1,10 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Cluster;
@@ -32,7 +37,7 @@ class SecondSlipSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       String first = oneOf(Cluster.COPIES);
       String second =
           oneOf(Cluster.COPIES.stream().skip(1).filter(copy -> !copy.equals(first)).toList());

@@ -1,10 +1,15 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Commit;
 import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
@@ -38,7 +43,7 @@ class SettledLossSimulationTest {
             seed ->
                 new Restore(seed, Duration.ofSeconds(6), null) {
                   @Override
-                  void judge(RunState report) {
+                  public void judge(RunState report) {
                     require(
                         report.findings().size() == 1,
                         Invariant.RIGHT_FINDING,
@@ -79,7 +84,7 @@ class SettledLossSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(300, 2000, this::backUp);
     }
 
@@ -99,7 +104,7 @@ class SettledLossSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       Long first = first();
       require(
           report.findings().size() == 1 && first.equals(report.findings().get(0).firstBadCommit()),

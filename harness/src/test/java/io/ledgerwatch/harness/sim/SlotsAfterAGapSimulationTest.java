@@ -1,5 +1,10 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Finding;
@@ -7,7 +12,7 @@ import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Verdict;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
@@ -92,7 +97,7 @@ class SlotsAfterAGapSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(1000, 5000, this::choose);
     }
 
@@ -111,7 +116,7 @@ class SlotsAfterAGapSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       if (!struck) {
         requirePass(report);
         return;
@@ -157,7 +162,7 @@ class SlotsAfterAGapSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           1000,
           1500,
@@ -193,7 +198,7 @@ class SlotsAfterAGapSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(struck, Invariant.SETTLES, "no gap", report);
       world.mark(lost.name());
       if (lost == Lost.NOTHING) {

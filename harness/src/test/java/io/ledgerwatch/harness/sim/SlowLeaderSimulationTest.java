@@ -1,5 +1,11 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.SlowLinks;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.Keys;
@@ -9,7 +15,7 @@ import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.Futures;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -38,12 +44,12 @@ class SlowLeaderSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(200, 500, () -> world.slow(leader().orElseThrow(), 500 * World.MILLISECOND));
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(
           report.pauses().stream()
               .noneMatch(pause -> pause.reason().code() == ReasonCode.STORE_UNAVAILABLE),
@@ -64,13 +70,13 @@ class SlowLeaderSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(1, 200, () -> slowed = leader().orElseThrow());
     }
 
     /** Delays the store's answers about markers, which workers never ask for. */
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public CompletableFuture<LatestRows> readLatest(long[] keys) {
@@ -92,7 +98,7 @@ class SlowLeaderSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       requirePass(report);
       require(report.pauses().isEmpty(), Invariant.SETTLES, "paused: " + report.pauses(), report);
       require(all || !report.leader().equals(slowed), Invariant.SETTLES, "it still leads", report);

@@ -1,5 +1,16 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.SimLauncher;
+import io.ledgerwatch.harness.sim.engine.SlowLinks;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.LossSchedule;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.RunState;
@@ -21,13 +32,13 @@ class SlowLinkSimulationTest {
         seed ->
             new RunSchedule(seed, false, SlowLinks::nodes) {
               @Override
-              void plan() {
+              public void plan() {
                 troubled = false;
                 SlowLinks.plan(this, seed);
               }
 
               @Override
-              void judge(RunState report) {
+              public void judge(RunState report) {
                 requirePass(report);
               }
             });
@@ -45,7 +56,7 @@ class SlowLinkSimulationTest {
             seed ->
                 new RunSchedule(seed, false, SlowLinks::nodes) {
                   @Override
-                  void plan() {
+                  public void plan() {
                     troubled = false;
                     reading = false;
                     new SimLauncher(this);
@@ -67,7 +78,7 @@ class SlowLinkSimulationTest {
                   }
 
                   @Override
-                  void judge(RunState report) {
+                  public void judge(RunState report) {
                     requirePass(report);
                   }
                 }));
@@ -83,7 +94,7 @@ class SlowLinkSimulationTest {
                 seed ->
                     new BugSchedule(seed, SlowLinks::nodes) {
                       @Override
-                      void plan() {
+                      public void plan() {
                         troubled = false;
                         SlowLinks.plan(this, seed);
                         Plant plant = draw(bugs, Cluster.COPIES, 1);
@@ -119,7 +130,7 @@ class SlowLinkSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       new SimLauncher(this);
       underLoad(1000, 1100, () -> backup = cluster.version());
       underLoad(3000, 3100, this::strike);
@@ -144,7 +155,7 @@ class SlowLinkSimulationTest {
   static Schedule loss(long seed) {
     return new LossSchedule(seed, SlowLinks::nodes) {
       @Override
-      void plan() {
+      public void plan() {
         troubled = false;
         SlowLinks.plan(this, seed);
         super.plan();

@@ -1,10 +1,14 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.schedule.LapseSchedule;
+import io.ledgerwatch.harness.sim.schedule.OmittedWriteSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CopyState;
-import io.ledgerwatch.harness.sim.LapseSchedule.Sequel;
-import io.ledgerwatch.harness.sim.OmittedWriteSchedule.Mishap;
+import io.ledgerwatch.harness.sim.schedule.LapseSchedule.Sequel;
+import io.ledgerwatch.harness.sim.schedule.OmittedWriteSchedule.Mishap;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.testing.KnownIssue;
 import java.util.Map;

@@ -1,5 +1,12 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimLauncher;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
@@ -50,7 +57,7 @@ class StaleBalancesSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       launcher =
           new SimLauncher(
               this,
@@ -64,18 +71,18 @@ class StaleBalancesSimulationTest {
     }
 
     @Override
-    List<RunState> reports(List<RunState> ofNodes) {
+    public List<RunState> reports(List<RunState> ofNodes) {
       world.run(Duration.ofSeconds(3));
       return List.of(launcher.finish());
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       requirePass(report);
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public Set<Promise> promises() {

@@ -1,5 +1,10 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Commits;
@@ -46,7 +51,7 @@ class SwappedTableSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           1000,
           2000,
@@ -116,7 +121,7 @@ class SwappedTableSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public CompletableFuture<LatestRows> readLatest(long[] keys) {
@@ -134,7 +139,7 @@ class SwappedTableSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       assertThat(report.findings().get(0).kind())
           .as("%s", report.findings())
           .isEqualTo("lost-history");

@@ -1,12 +1,16 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.audit.judge.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.Filing;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Mode;
 import java.util.List;
@@ -67,7 +71,7 @@ class TableSwapSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(1000, 2000, this::fillTheNewTable);
     }
 
@@ -96,7 +100,7 @@ class TableSwapSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       int entries = report.findings().size();
       require(entries == 1, Invariant.RIGHT_FINDING, "one swap is " + entries + " entries", report);
       Finding entry = report.findings().get(0);
@@ -134,7 +138,7 @@ class TableSwapSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       List<Finding> entries = report.findings();
       world.mark(entries.size() == 1 ? "one entry" : "not one entry");
       require(
@@ -160,7 +164,7 @@ class TableSwapSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       List<String> blamed =
           report.findings().stream().map(one -> String.join(",", one.copies())).sorted().toList();
       boolean read =

@@ -1,5 +1,12 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.SlowLinks;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Commits;
@@ -71,12 +78,12 @@ class UnansweredLossSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(2000, 3000, () -> repliesHang = true);
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public CompletableFuture<Commits> commit(Transactions batch) {
@@ -103,7 +110,7 @@ class UnansweredLossSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       assertThat(report.findings()).extracting(Finding::kind).containsExactly("lost-history");
       check.accept(report.findings().get(0), lost);
     }

@@ -1,8 +1,13 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
 import java.util.List;
@@ -25,7 +30,7 @@ class UnlistedHeartbeatSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       super.plan();
       leaveAfterTheHeartbeat();
     }
@@ -39,7 +44,7 @@ class UnlistedHeartbeatSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(
           report.findings().stream().noneMatch(one -> one.copies().contains("primary")),
           Invariant.RIGHT_FINDING,
@@ -58,17 +63,17 @@ class UnlistedHeartbeatSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return outcast.connect(node, super.connect(node));
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(500, 4000, outcast::commitAHeartbeatUnlisted);
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       List<String> entries =
           report.findings().stream().map(one -> one.kind() + " " + one.copies()).toList();
       require(

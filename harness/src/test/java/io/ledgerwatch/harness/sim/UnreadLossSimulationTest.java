@@ -1,5 +1,11 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.AbandonedLogs;
@@ -51,7 +57,7 @@ class UnreadLossSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(
           300,
           2000,
@@ -73,7 +79,7 @@ class UnreadLossSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public Set<Promise> promises() {
@@ -94,7 +100,7 @@ class UnreadLossSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       assertThat(report.findings()).extracting(Finding::kind).containsExactly("lost-history");
       Finding entry = report.findings().get(0);
       assertThat(entry.firstBadCommit())

@@ -1,5 +1,12 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
@@ -30,7 +37,7 @@ class WindowEndsSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(1000, 1100, () -> first = cluster.version());
       underLoad(4000, 4100, () -> last = cluster.version());
       underLoad(6500, 7000, () -> Specs.nodes(spec).forEach(this::restart));
@@ -42,7 +49,7 @@ class WindowEndsSimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public CompletableFuture<Void> scan(
@@ -66,7 +73,7 @@ class WindowEndsSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(
           report.ending().verdict() != Verdict.PASS,
           Broken.Invariant.RIGHT_FINDING,

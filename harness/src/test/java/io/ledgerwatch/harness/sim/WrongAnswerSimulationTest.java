@@ -1,9 +1,12 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+import io.ledgerwatch.harness.sim.schedule.WrongAnswerSchedule;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.harness.sim.WrongAnswerSchedule.Lie;
-import io.ledgerwatch.harness.sim.WrongAnswerSchedule.Past;
+import io.ledgerwatch.harness.sim.schedule.WrongAnswerSchedule.Lie;
+import io.ledgerwatch.harness.sim.schedule.WrongAnswerSchedule.Past;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,5 +1,12 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+import io.ledgerwatch.harness.sim.schedule.WrongAnswerSchedule;
+
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
@@ -37,13 +44,13 @@ class WrongBalanceBesideAnAbsentCopySimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       underLoad(500, 1000, () -> away = true);
       underLoad(2000, 3000, () -> lying = true);
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(
           report.findings().stream().map(Finding::kind).toList().equals(List.of("wrong-read")),
           Broken.Invariant.RIGHT_FINDING,
@@ -52,7 +59,7 @@ class WrongBalanceBesideAnAbsentCopySimulationTest {
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public Optional<Snapshots> snapshots() {

@@ -1,5 +1,10 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.ForwardingStore;
@@ -9,7 +14,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.harness.sim.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -36,12 +41,12 @@ class WrongOpeningSimulationTest {
     }
 
     @Override
-    void plan() {
+    public void plan() {
       world.mark(refusal.name());
     }
 
     @Override
-    Store connect(SimNode node) {
+    public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public CompletableFuture<Void> scan(
@@ -69,7 +74,7 @@ class WrongOpeningSimulationTest {
     }
 
     @Override
-    void judge(RunState report) {
+    public void judge(RunState report) {
       require(
           report.findings().stream()
               .map(Finding::copies)

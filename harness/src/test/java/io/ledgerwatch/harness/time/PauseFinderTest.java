@@ -7,7 +7,7 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Pause;
 import io.ledgerwatch.audit.workload.Bank;
-import io.ledgerwatch.harness.sim.Specs;
+import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.wire.Json;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,8 +3,8 @@ package io.ledgerwatch.harness.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Commits;
-import io.ledgerwatch.harness.sim.SimNode;
-import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.harness.time.Spans.Span;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

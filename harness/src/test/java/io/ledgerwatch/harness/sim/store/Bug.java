@@ -5,7 +5,7 @@ import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.judge.Text;
-import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.harness.sim.store.Commit.Write;
 import java.util.ArrayList;
 import java.util.List;

@@ -20,7 +20,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.judge.Text;
-import io.ledgerwatch.harness.sim.SimNode;
+import io.ledgerwatch.harness.sim.engine.SimNode;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Arrays;

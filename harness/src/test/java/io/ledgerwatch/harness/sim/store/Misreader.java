@@ -4,7 +4,7 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.harness.sim.engine.World;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 

@@ -1,6 +1,6 @@
 package io.ledgerwatch.harness.sim.store;
 
-import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.harness.sim.engine.World;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;

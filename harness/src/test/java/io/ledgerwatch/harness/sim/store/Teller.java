@@ -6,7 +6,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.judge.Text;
-import io.ledgerwatch.harness.sim.World;
+import io.ledgerwatch.harness.sim.engine.World;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

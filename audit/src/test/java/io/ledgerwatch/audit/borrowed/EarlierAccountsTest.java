@@ -1,0 +1,45 @@
+package io.ledgerwatch.audit.borrowed;
+
+import io.ledgerwatch.audit.copy.Model;
+import io.ledgerwatch.audit.copy.Source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.CopyKind;
+import java.math.BigDecimal;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class EarlierAccountsTest {
+  private final Model model =
+      new Model(1, 512, new CopyKind(CopyKind.History.NONE, false, false, true));
+
+  private CompletableFuture<EarlierAccounts> left() {
+    return EarlierAccounts.on(model, Model.COPY, Source.BANK);
+  }
+
+  private String complaint() {
+    return model.clock.await(
+        left().handle((some, failure) -> failure == null ? "" : failure.getMessage()));
+  }
+
+  @Test
+  void anAccountThatNoLargerBankLeavesAloneIsNamedWithTheRemedyUntilItIsGone() {
+    assertThat(complaint()).isEmpty();
+
+    model.write(301, "1000");
+    assertThat(complaint()).contains("account 301", "empty its accounts");
+
+    model.rows.remove(301L);
+    assertThat(complaint()).isEmpty();
+  }
+
+  @Test
+  void aFollowerMayKeepTheAccountsOfALargerBank() {
+    model.write(300, "1000");
+    model.write(301, "7");
+
+    assertThat(model.clock.await(left()))
+        .isEqualTo(new EarlierAccounts(2, BigDecimal.valueOf(1007)));
+  }
+}

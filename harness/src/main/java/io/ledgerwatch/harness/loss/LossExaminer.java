@@ -1,0 +1,652 @@
+package io.ledgerwatch.harness.loss;
+
+import io.ledgerwatch.harness.search.SlotReader;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Dispute;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit.Slot;
+import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.check.Audit;
+import io.ledgerwatch.harness.check.Windows;
+import io.ledgerwatch.harness.facts.Chain;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Shown;
+import io.ledgerwatch.harness.loss.LossCount.Found;
+import io.ledgerwatch.harness.search.SlotReader.Due;
+import io.ledgerwatch.harness.search.SlotReader.Look;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out whether the store still holds all that it acknowledged. A slot remembers the last
+ * transfer that committed in it, and no worker writes over one that has lost a transfer. So the
+ * slots, held against the log, give exactly what is gone, however far back the store went.
+ */
+public final class LossExaminer {
+
+  private static final Duration SLOTS_LIMIT = Duration.ofSeconds(10);
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(300);
+
+  private static final int MOST_OVERDUE_STREAMS = 16;
+  private static final Duration IN_PART = Duration.ofSeconds(30);
+
+  /** The time that the ledger check gets to find the stream that a worker has hinted at. */
+  private static final long HINT_NANOS = Duration.ofSeconds(15).toNanos();
+
+  /** What the rest of the audit knows. When it changes, the slots are looked at again. */
+  public record Known(
+      Exhibit.@Nullable Fork fork,
+      List<Dispute> disputes,
+      List<Transfer> marks,
+      boolean logClosed,
+      boolean contradicted) {
+    /** Replies that the log's own count may lack. */
+    public Stream<Transfer> told() {
+      return Stream.concat(disputes.stream().map(Dispute::told), marks.stream());
+    }
+  }
+
+  private final Loop loop;
+  private final Auditors auditors;
+  private final Layout layout;
+  private final Ledger ledger;
+  private final Audit audit;
+  private final FactKeeper keeper;
+  private final int slots;
+  private final SlotReader reader;
+  private final UnansweredLosses unanswered;
+  private final Executor slowWork;
+  private final AbandonedCommits abandoned;
+  private @Nullable TransferId firstSeen;
+
+  /** What was known before the last look that came to a result, and whether the log gave all. */
+  private @Nullable Known lookedFor;
+
+  private boolean counted;
+  private boolean spreading;
+  private boolean looking;
+  private long wokenAt;
+  private long headway;
+  private @Nullable Known known;
+  private @Nullable Known completeFor;
+
+  public LossExaminer(
+      Store store,
+      Auditors auditors,
+      Ledger ledger,
+      Audit audit,
+      FactKeeper keeper,
+      int slots,
+      Executor slowWork) {
+    this.slowWork = slowWork;
+    this.loop = audit.scope();
+    this.auditors = auditors;
+    this.layout = auditors.layout();
+    this.ledger = ledger;
+    abandoned = new AbandonedCommits(loop, store, auditors.patience(), ledger);
+    this.audit = audit;
+    this.keeper = keeper;
+    this.slots = slots;
+    reader = new SlotReader(loop, store, auditors, slots);
+    unanswered =
+        new UnansweredLosses(
+            new CopySource(store, auditors, ledger, audit, keeper, slots, slowWork));
+  }
+
+  /** Whether some member's slots have been held against the log. */
+  public boolean hasLooked() {
+    return lookedFor != null;
+  }
+
+  /** Whether that was done for what the log and the history differ in, as far as it ever can be. */
+  public boolean hasLookedIntoIt() {
+    return lookedFor != null && lookedFor.contradicted && (counted || lookedFor.logClosed);
+  }
+
+  /** Whether they have been held against every reply that the store ever gave. */
+  public boolean hasCounted() {
+    return lookedFor != null && lookedFor.logClosed && counted && keeper.facts().canCountLosses();
+  }
+
+  /** Whether a slot has been seen to lack a commit, and no later look has shown it. */
+  public boolean hasCandidate() {
+    return firstSeen != null;
+  }
+
+  /** Whether that has yet to be seen a second time. */
+  public boolean isConfirming() {
+    return hasCandidate() && keeper.facts().loss().isEmpty();
+  }
+
+  /** Whether the last look was made after the log had closed, and left no copy out. */
+  public boolean isComplete() {
+    return known != null && known.equals(completeFor);
+  }
+
+  /**
+   * Whether a member that is behind may have yet to apply a loss, so that those which have it only
+   * seem to be a minority. After a fork, only a look with the log closed can rule that out, and
+   * only if members read the past.
+   */
+  public boolean maySpread() {
+    boolean forked =
+        known != null
+            && known.fork != null
+            && layout.repliesHavePositions()
+            && layout.kind(layout.members().get(0)).oldReads();
+    return spreading || (forked && (lookedFor == null || !lookedFor.logClosed));
+  }
+
+  /** Grows with the first look that comes to a result on each state of what is known. */
+  public long headway() {
+    return headway;
+  }
+
+  public Consumer<Heartbeat> sending() {
+    if (known == null) {
+      return heartbeat -> {};
+    }
+    Due due = new Due(audit.ledger().decided(), audit.ledger().overdue(), known);
+    return heartbeat -> reader.sent(heartbeat, due);
+  }
+
+  /** Nothing suggests a loss. */
+  public void rest() {
+    known = null;
+    lookedFor = null;
+    reader.forget();
+  }
+
+  public void advance(Known now, Instant since) {
+    wokenAt = known == null ? loop.nanoTime() : wokenAt;
+    known = now;
+    if (!looking && !isComplete() && reader.hasSent()) {
+      looking = true;
+      loop.when(
+          examine(now.fork, now.disputes, since),
+          (done, failure) -> {
+            Futures.crashOn(failure);
+            loop.schedule(BETWEEN_LOOKS, () -> looking = false);
+          });
+    }
+  }
+
+  private CompletableFuture<Void> examine(
+      Exhibit.@Nullable Fork fork, List<Dispute> disputes, Instant since) {
+    return reader
+        .lookAtAll()
+        .thenCompose(
+            byCopy -> {
+              List<Look> looks = List.copyOf(byCopy.values());
+              List<Look> current =
+                  looks.stream()
+                      .filter(look -> look.due() != null && layout.members().contains(look.copy()))
+                      // One that Ledgerwatch feeds keeps what the others lose, and goes on.
+                      .filter(look -> !keeper.judge().setting().isStreamFed(look.copy()))
+                      .toList();
+              return examine(current, looks, fork, since)
+                  .thenCompose(
+                      ended ->
+                          Futures.all(
+                              disputes.stream()
+                                  .limit(4)
+                                  .map(dispute -> file(dispute, looks, since))
+                                  .toList()))
+                  .thenAccept(filed -> {});
+            });
+  }
+
+  /**
+   * While the log is open, a large table of slots is read only for the streams that have overdue
+   * transfers, unless nothing has shown in time what is wrong. The count then waits for the close.
+   */
+  private CompletableFuture<Void> examine(
+      List<Look> current, List<Look> looks, Exhibit.@Nullable Fork fork, Instant since) {
+    Due due = current.stream().findFirst().map(Look::due).orElse(null);
+    boolean inPart =
+        due != null
+            && hasManySlots()
+            && fork == null
+            && !due.known().logClosed()
+            && (!keeper.facts().filings().isEmpty()
+                || (due.known().contradicted()
+                    ? keeper.now().isBefore(since.plus(IN_PART))
+                    : loop.nanoTime() - wokenAt < HINT_NANOS));
+    if (due == null || !inPart) {
+      return auditors
+          .patience()
+          .some(loop, SLOTS_LIMIT, current, member -> rings(member, KeyRange.table(Keys.RECEIPTS)))
+          .thenCompose(members -> examine(members, looks, fork, since));
+    }
+    List<Long> streams =
+        due.overdue().stream()
+            .map(TransferId::stream)
+            .distinct()
+            .limit(MOST_OVERDUE_STREAMS)
+            .toList();
+    return auditors
+        .patience()
+        .some(
+            loop,
+            SLOTS_LIMIT,
+            streams.isEmpty() ? List.of() : current,
+            member -> rings(member, streams))
+        .thenCompose(members -> fileOverdue(List.copyOf(members.values()), due, looks, since));
+  }
+
+  private CompletableFuture<Void> fileOverdue(
+      List<Map<Long, long[]>> members, Due due, List<Look> looks, Instant since) {
+    Map<Long, long[]> kept = LossCount.keptBy(1, members, slots);
+    List<TransferId> lost =
+        due.overdue().stream()
+            .filter(id -> kept.containsKey(id.stream()) && LossCount.isLost(kept, id))
+            .toList();
+    return ledger
+        .transfers(TransferId.byStream(lost))
+        .thenComposeAsync(
+            records ->
+                LossCount.ofOverdue(records, layout.repliesHavePositions())
+                    .map(
+                        found ->
+                            reader
+                                .slots(found.first(), looks)
+                                .thenAccept(
+                                    views ->
+                                        file(
+                                            found,
+                                            views,
+                                            due.known(),
+                                            pastTheLoss(looks, null),
+                                            null,
+                                            since)))
+                    .orElse(CompletableFuture.completedFuture(null)),
+            loop);
+  }
+
+  private boolean hasManySlots() {
+    return auditors.cells().areMany()
+        && (long) audit.ledger().decided().size() * slots > auditors.room().slots();
+  }
+
+  private CompletableFuture<Map<Long, long[]>> rings(Look member, KeyRange range) {
+    return reader
+        .read(member, range)
+        .thenApplyAsync(rows -> rows.reached(slots), hasManySlots() ? slowWork : Runnable::run);
+  }
+
+  private CompletableFuture<Map<Long, long[]>> rings(Look member, List<Long> streams) {
+    return Futures.all(streams.stream().map(one -> rings(member, Streams.slotKeys(one))).toList())
+        .thenApply(
+            each -> {
+              Map<Long, long[]> all = new HashMap<>();
+              each.forEach(all::putAll);
+              return all;
+            });
+  }
+
+  /**
+   * The store has lost what no member has; what only some lack, they have skipped. After a fork it
+   * has lost what most lack, or else what any does, as that one may have gone back alone.
+   */
+  private CompletableFuture<Void> examine(
+      Map<Look, Map<Long, long[]>> members,
+      List<Look> looks,
+      Exhibit.@Nullable Fork fork,
+      Instant since) {
+    if (members.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Due due = Objects.requireNonNull(members.keySet().iterator().next().due());
+    if (fork == null || !keeper.facts().part(Chain.NONE).metAnotherRun()) {
+      return count(members, due, looks, fork, since);
+    }
+    // Both runs may have used the same streams. The slots then seem to keep what was verified
+    // before the restore, though the store can have nothing of this run.
+    Map<Long, Long> verified = audit.progress().join().floors();
+    Map<Long, long[]> kept = LossCount.keptBy(members.size(), List.copyOf(members.values()), slots);
+    return ledger
+        .lost(kept, verified)
+        .thenCombine(ledger.lost(Map.of(), verified), Map::entry)
+        .thenComposeAsync(
+            both -> {
+              if (both.getKey().transfers() >= both.getValue().transfers()) {
+                return count(members, due, looks, fork, since);
+              }
+              // No slot can tell which later transfers are lost too.
+              noneNamed(both.getValue().inexact(), due.known(), looks, fork, since);
+              return CompletableFuture.<Void>completedFuture(null);
+            },
+            loop);
+  }
+
+  private CompletableFuture<Void> count(
+      Map<Look, Map<Long, long[]>> members,
+      Due due,
+      List<Look> looks,
+      Exhibit.@Nullable Fork fork,
+      Instant since) {
+    IntFunction<LossCount> counts =
+        holders ->
+            new LossCount(
+                auditors,
+                ledger,
+                audit,
+                keeper.judge().setting().bank(),
+                slots,
+                LossCount.keptBy(holders, List.copyOf(members.values()), slots),
+                due);
+    LossCount count = counts.apply(fork == null ? 1 : (members.size() + 1) / 2);
+    return first(count, looks)
+        .thenCompose(
+            found ->
+                found.isPresent() || fork == null
+                    ? CompletableFuture.completedFuture(found)
+                    : first(counts.apply(members.size()), looks)
+                        .thenApply(some -> some.filter(one -> mayFollow(one, fork))))
+        .thenCompose(
+            found ->
+                found.isEmpty()
+                    ? CompletableFuture.completedFuture(found)
+                    : unanswered.add(found.get(), due.known()).thenApply(Optional::of))
+        .thenCompose(
+            found -> {
+              if (found.isEmpty()) {
+                noneNamed(count.totals(), due.known(), looks, fork, since);
+                return CompletableFuture.completedFuture(null);
+              }
+              return reader
+                  .slots(found.get().first(), looks)
+                  // Before the close, a member that has restarted may still be catching up.
+                  .thenCompose(
+                      views ->
+                          fork != null && due.known().logClosed()
+                              ? reader.withSetbacks(
+                                  views, found.get().first(), keeper.facts().part(Shown.NONE))
+                              : CompletableFuture.completedFuture(views))
+                  .thenCompose(
+                      views ->
+                          (due.known().logClosed()
+                                  ? reader.hasYetToReachAMember(found.get().first(), looks, views)
+                                  : CompletableFuture.completedFuture(false))
+                              .thenAccept(
+                                  awaited -> {
+                                    spreading = awaited;
+                                    file(
+                                        found.get(),
+                                        views,
+                                        due.known(),
+                                        pastTheLoss(looks, fork),
+                                        fork,
+                                        since);
+                                  }));
+            });
+  }
+
+  private CompletableFuture<Optional<Found>> first(LossCount count, List<Look> looks) {
+    return count
+        .first(looks, keeper.facts().loss())
+        .thenCompose(found -> count.withStart(found, abandoned));
+  }
+
+  private static boolean mayFollow(Found found, Exhibit.Fork fork) {
+    return found.position() == 0 || found.position() > fork.builtOn().floor();
+  }
+
+  /** Ends a look that names no lost transfer. A fork is filed all the same, with these totals. */
+  private void noneNamed(
+      Ledger.Loss totals,
+      Known then,
+      List<Look> looks,
+      Exhibit.@Nullable Fork fork,
+      Instant since) {
+    firstSeen = null;
+    spreading = false;
+    // A heartbeat that was sent before the fork was known may itself be among the lost.
+    List<Slot> views =
+        looks.stream()
+            .map(
+                look ->
+                    new Slot(
+                        look.copy(),
+                        look.due() != null && (fork == null || look.due().known().fork() != null),
+                        null))
+            .toList();
+    boolean everyCopy = views.stream().filter(Slot::current).count() == layout.copies().size();
+    // A copy that is away may share in a fork, or hold a disputed transfer.
+    boolean concernsNoCopy = fork == null && then.disputes().isEmpty();
+    looked(then, totals.exact(), concernsNoCopy || everyCopy);
+    if (fork != null) {
+      file(
+          new Exhibit.Loss(
+              fork,
+              null,
+              0,
+              fork.builtOn().floor(),
+              pastTheLoss(looks, fork),
+              new Finding.Lost(
+                  totals.transfers(), totals.amount(), totals.exact() && then.logClosed()),
+              mayBeUnlisted(fork, looks) ? List.of() : views,
+              false,
+              totals.mayEndLater(),
+              Exhibit.NoReply.NONE),
+          since);
+    }
+  }
+
+  /**
+   * Whether a member that is away may have kept the lost heartbeats out of its history. The others
+   * would then never have been given them, so nothing shows that they lost any.
+   */
+  private boolean mayBeUnlisted(Exhibit.Fork fork, List<Look> looks) {
+    Windows windows = audit.windows();
+    boolean listed =
+        fork.builtOn().lacks(windows.verified().heartbeat())
+            || windows.unverified().stream()
+                .anyMatch(
+                    one ->
+                        one.heartbeat().equals(fork.acknowledged())
+                            && one.readOn().stream().anyMatch(layout::listsCommits));
+    return !listed && !looks.stream().map(Look::copy).toList().containsAll(layout.members());
+  }
+
+  private void looked(Known then, boolean exact, boolean everyCopy) {
+    // A count may be a bound only because a log node's answer was lost, so it gets a second try.
+    boolean last = exact || then.equals(lookedFor);
+    counted = exact || (counted && then.equals(lookedFor));
+    headway += then.equals(lookedFor) ? 0 : 1;
+    lookedFor = then;
+    completeFor = then.logClosed && everyCopy && last && !spreading ? then : null;
+  }
+
+  /** How far the audit has read is no such bound, unless it has read a heartbeat that is lost. */
+  private long pastTheLoss(List<Look> looks, Exhibit.@Nullable Fork fork) {
+    Windows windows = audit.windows();
+    boolean known =
+        looks.stream()
+                .anyMatch(look -> look.due() != null && layout.hasMembersPositions(look.copy()))
+            || (fork != null
+                && windows.unverified().stream()
+                    .anyMatch(
+                        one -> fork.builtOn().lacks(one.heartbeat()) && windows.isPlaced(one)));
+    return known ? upperBound(looks) : Finding.UNBOUNDED;
+  }
+
+  /** The highest position that the members have shown. */
+  private long upperBound(List<Look> looks) {
+    LongStream newest =
+        looks.stream().filter(look -> layout.hasMembersPositions(look.copy())).mapToLong(Look::own);
+    return Math.max(audit.windows().latestPosition(), newest.max().orElse(0));
+  }
+
+  /** Files a loss of the whole store. What one copy lacks is left to the checks on its history. */
+  private void file(
+      Found found,
+      List<Slot> views,
+      Known then,
+      long bound,
+      Exhibit.@Nullable Fork fork,
+      Instant since) {
+    Transfer first = found.first();
+    long key = Streams.slotKey(first.stream(), first.sequence(), slots);
+    Predicate<Slot> holds =
+        slot -> Receipt.reached(Text.receipt(key, slot.value())) > first.sequence();
+    List<Slot> members =
+        views.stream()
+            .filter(slot -> slot.current() && layout.members().contains(slot.copy()))
+            .toList();
+    if (fork == null && (members.isEmpty() || members.stream().anyMatch(holds))) {
+      return;
+    }
+    // One member's word may be a wrong read, so without the others it must be said twice.
+    boolean confirmed =
+        fork != null
+            || members.size() == layout.members().size()
+            || TransferId.of(first).equals(firstSeen);
+    firstSeen = TransferId.of(first);
+    if (confirmed) {
+      Ledger.Loss totals = found.totals();
+      long verified = then.disputes().isEmpty() ? audit.progress().position() : 0;
+      // Only known outcomes are counted, and until the log closes more can come.
+      boolean exact = totals.exact() && then.logClosed();
+      long after = fork == null ? verified : fork.builtOn().floor();
+      long through =
+          Math.max(
+              totals.highest(), found.position() == 0 ? bound : audit.windows().latestPosition());
+      List<Slot> seen = withEarlier(first, views);
+      // A count from fewer members than the last may include what those alone have skipped.
+      boolean fromFewer =
+          seen.stream()
+                  .filter(slot -> slot.current() && layout.members().contains(slot.copy()))
+                  .count()
+              > members.size();
+      Exhibit.Loss counted =
+          new Exhibit.Loss(
+              fork,
+              first,
+              found.position(),
+              after,
+              through,
+              highest(new Finding.Lost(totals.transfers(), totals.amount(), exact), fork),
+              seen,
+              !found.startKnown(),
+              totals.mayEndLater(),
+              found.unanswered());
+      // The earlier count then stands, but these members lack the transfer too.
+      file(
+          keeper
+              .facts()
+              .loss()
+              .filter(last -> fromFewer && last.lost().exact())
+              .map(last -> last.seenIn(seen))
+              .orElse(counted),
+          since);
+      boolean everyCopy =
+          seen.stream().filter(slot -> slot.current() || holds.test(slot)).count()
+              == layout.copies().size();
+      if (!abandoned.isReading()) {
+        looked(then, exact, everyCopy);
+      }
+    }
+  }
+
+  /**
+   * A lower bound falls as the log drops its oldest records. The earlier one still holds, and must
+   * not keep out the exhibit of a look that has reached more copies.
+   */
+  private Finding.Lost highest(Finding.Lost counted, Exhibit.@Nullable Fork fork) {
+    return keeper
+        .facts()
+        .loss()
+        .map(Exhibit.Loss::lost)
+        .filter(earlier -> fork != null && !counted.exact() && !earlier.exact())
+        .filter(earlier -> earlier.transfers() > counted.transfers())
+        .orElse(counted);
+  }
+
+  /** What a copy has shown of this transfer stays true when it is out of reach, or behind. */
+  private List<Slot> withEarlier(Transfer first, List<Slot> views) {
+    List<Slot> earlier =
+        keeper
+            .facts()
+            .loss()
+            .filter(loss -> first.equals(loss.first()))
+            .map(Exhibit.Loss::slots)
+            .orElse(List.of());
+    return layout.copies().stream()
+        .flatMap(
+            copy ->
+                Stream.concat(views.stream(), earlier.stream())
+                    .filter(slot -> slot.copy().equals(copy))
+                    .max(Comparator.comparing(Slot::current))
+                    .stream())
+        .toList();
+  }
+
+  private void file(Exhibit.Loss loss, Instant since) {
+    List<String> steps =
+        List.of(
+            loss.fork() == null
+                ? "A committed transfer was in no window by the time it was due."
+                : "The store accepted a heartbeat on top of one that was older than the last it had acknowledged.",
+            "Held every slot against the transfers that the log has as acknowledged.",
+            "Read the first lost transfer's slot on each copy.");
+    keeper.file(List.of(loss), loss.fork() == null ? Check.LEDGER : Check.HEARTBEAT, since, steps);
+  }
+
+  private CompletableFuture<Boolean> file(Dispute dispute, List<Look> looks, Instant since) {
+    long position =
+        LongStream.of(
+                dispute.told().version(),
+                audit.ledger().settledAt().getOrDefault(TransferId.of(dispute.told()), 0L),
+                dispute.settled().version())
+            .filter(one -> one > 0)
+            .findFirst()
+            .orElse(0);
+    return reader
+        .slots(dispute.told(), looks)
+        .thenApply(
+            views -> {
+              boolean bounded =
+                  looks.stream().anyMatch(look -> layout.hasMembersPositions(look.copy()));
+              long through = bounded ? upperBound(looks) : Finding.UNBOUNDED;
+              Exhibit exhibit = new Exhibit.Disputed(dispute, position, through, views);
+              keeper.file(
+                  List.of(exhibit),
+                  Check.LEDGER,
+                  since,
+                  List.of(
+                      "A worker handed in a reply that contradicts a settlement.",
+                      "Read that transfer's slot on each copy."));
+              return true;
+            });
+  }
+}
