@@ -56,7 +56,7 @@
               <crossModule>true</crossModule>
               <targetClasses>
                 <param>io.ledgerwatch.audit.RunState$Ending</param>
-                <param>io.ledgerwatch.harness.auditor.Hearing</param>
+                <param>io.ledgerwatch.harness.auditor.DiskHandIn</param>
                 <param>io.ledgerwatch.harness.check.Bookkeeping</param>
                 <param>io.ledgerwatch.harness.check.Checks</param>
                 <param>io.ledgerwatch.harness.facts.Chain</param>
@@ -73,11 +73,11 @@
                 <param>io.ledgerwatch.harness.lead.LogWatch</param>
                 <param>io.ledgerwatch.harness.lead.MissingReplies</param>
                 <param>io.ledgerwatch.harness.lead.Prover</param>
-                <param>io.ledgerwatch.harness.lead.RollCall</param>
+                <param>io.ledgerwatch.harness.lead.FinalWorkerPoll</param>
                 <param>io.ledgerwatch.harness.reads.Reading</param>
               </targetClasses>
               <targetTests>
-                <param>io.ledgerwatch.harness.auditor.HearingTest</param>
+                <param>io.ledgerwatch.harness.auditor.DiskHandInTest</param>
                 <param>io.ledgerwatch.harness.check.BookkeepingTest</param>
                 <param>io.ledgerwatch.harness.check.ChecksTest</param>
                 <param>io.ledgerwatch.harness.facts.*</param>

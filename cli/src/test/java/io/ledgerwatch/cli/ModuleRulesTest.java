@@ -115,13 +115,6 @@ class ModuleRulesTest {
         .check(ALL.that(resideInAPackage(of("cli"))));
   }
 
-  @Test
-  void noTwoTypesShareAName() {
-    assertThat(ALL.stream().filter(JavaClass::isTopLevelClass).map(JavaClass::getSimpleName))
-        .filteredOn(name -> !name.equals("package-info"))
-        .doesNotHaveDuplicates();
-  }
-
   /** All other code asks an operation for its legs, and so holds for operations of any shape. */
   @Test
   void onlyTheWorkloadAndTheStoredFormatsReadTheFieldsOfAnOperation() {

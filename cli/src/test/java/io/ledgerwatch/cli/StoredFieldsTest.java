@@ -10,7 +10,9 @@ import io.ledgerwatch.audit.evidence.EvidenceJson;
 import io.ledgerwatch.cli.node.Identity;
 import io.ledgerwatch.cli.node.Wiring;
 import io.ledgerwatch.cli.process.OwingRuns;
+import io.ledgerwatch.harness.PartTypes;
 import io.ledgerwatch.harness.facts.FactFiles;
+import io.ledgerwatch.harness.facts.Part;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.report.Report;
@@ -79,7 +81,9 @@ class StoredFieldsTest {
       Stream.of(plain.getDeclaredFields())
           .filter(field -> !Modifier.isStatic(field.getModifiers()))
           .forEach(field -> gather(field.getGenericType(), types));
-      Stream.ofNullable(plain.getAnnotation(JsonSubTypes.class))
+      Stream.ofNullable(
+              (plain == Part.class ? PartTypes.Names.class : plain)
+                  .getAnnotation(JsonSubTypes.class))
           .flatMap(kinds -> Stream.of(kinds.value()))
           .forEach(kind -> gather(kind.value(), types));
     }

@@ -1,11 +1,5 @@
 package io.ledgerwatch.audit.borrowed;
 
-import io.ledgerwatch.audit.copy.Copies;
-import io.ledgerwatch.audit.copy.Copy;
-import io.ledgerwatch.audit.copy.HistoryEdges;
-import io.ledgerwatch.audit.copy.Waits;
-import io.ledgerwatch.audit.copy.WantedRows;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.Changes;
@@ -14,6 +8,11 @@ import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.copy.Copies;
+import io.ledgerwatch.audit.copy.Copy;
+import io.ledgerwatch.audit.copy.HistoryEdges;
+import io.ledgerwatch.audit.copy.Waits;
+import io.ledgerwatch.audit.copy.WantedRows;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,13 +1,5 @@
 package io.ledgerwatch.audit.borrowed;
 
-import io.ledgerwatch.audit.copy.ConcurrencyLimit;
-import io.ledgerwatch.audit.copy.Copy;
-import io.ledgerwatch.audit.copy.CurrentSnapshots;
-import io.ledgerwatch.audit.copy.HeartbeatIndex;
-import io.ledgerwatch.audit.copy.SeenHeartbeat;
-import io.ledgerwatch.audit.copy.Waits;
-import io.ledgerwatch.audit.copy.WantedRows;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.Changes;
@@ -15,6 +7,13 @@ import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots.Snapshot;
+import io.ledgerwatch.audit.copy.ConcurrencyLimit;
+import io.ledgerwatch.audit.copy.Copy;
+import io.ledgerwatch.audit.copy.CurrentSnapshots;
+import io.ledgerwatch.audit.copy.HeartbeatIndex;
+import io.ledgerwatch.audit.copy.SeenHeartbeat;
+import io.ledgerwatch.audit.copy.Waits;
+import io.ledgerwatch.audit.copy.WantedRows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

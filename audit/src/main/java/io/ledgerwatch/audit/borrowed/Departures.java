@@ -1,13 +1,12 @@
 package io.ledgerwatch.audit.borrowed;
 
-import io.ledgerwatch.audit.copy.Copy;
-import io.ledgerwatch.audit.copy.Differences;
-import io.ledgerwatch.audit.copy.WantedRows;
-
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.copy.Copy;
+import io.ledgerwatch.audit.copy.Differences;
+import io.ledgerwatch.audit.copy.WantedRows;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

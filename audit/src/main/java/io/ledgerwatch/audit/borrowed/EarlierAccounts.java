@@ -1,14 +1,13 @@
 package io.ledgerwatch.audit.borrowed;
 
-import io.ledgerwatch.audit.copy.CurrentSnapshots;
-import io.ledgerwatch.audit.copy.WantedRows;
-
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.copy.CurrentSnapshots;
+import io.ledgerwatch.audit.copy.WantedRows;
 import io.ledgerwatch.audit.workload.Bank;
 import java.math.BigDecimal;
 import java.util.concurrent.CompletableFuture;

@@ -1,11 +1,10 @@
 package io.ledgerwatch.audit.borrowed;
 
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.copy.CurrentSnapshots;
 import io.ledgerwatch.audit.copy.UniformStore;
 import io.ledgerwatch.audit.copy.WantedRows;
-
-import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Streams;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

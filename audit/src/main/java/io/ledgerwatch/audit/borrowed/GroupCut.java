@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.borrowed;
 
-import io.ledgerwatch.audit.copy.WantedRows;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.Changes;
@@ -9,6 +7,7 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.copy.WantedRows;
 import io.ledgerwatch.audit.judge.Text;
 import java.util.Arrays;
 import java.util.HashMap;

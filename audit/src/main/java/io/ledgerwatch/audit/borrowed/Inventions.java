@@ -1,14 +1,13 @@
 package io.ledgerwatch.audit.borrowed;
 
-import io.ledgerwatch.audit.copy.Notebook;
-import io.ledgerwatch.audit.copy.SeenHeartbeat;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.copy.Notebook;
+import io.ledgerwatch.audit.copy.SeenHeartbeat;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;

@@ -1,7 +1,6 @@
 package io.ledgerwatch.audit.borrowed;
 
-
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -22,11 +21,11 @@ public final class KnownAborts {
   private record Stretch(long first, long end, BitSet aborted) {
     static final Stretch NONE = new Stretch(0, 0, new BitSet());
 
-    static Stretch of(Ledger.Outcomes stream) {
+    static Stretch of(IntentLogReader.Outcomes stream) {
       int decided = (int) Math.min(stream.states().length, stream.firm() - stream.first());
       BitSet aborted = new BitSet();
       for (int i = 0; i < decided; i++) {
-        aborted.set(i, Ledger.Outcomes.isAborted(stream.states()[i]));
+        aborted.set(i, IntentLogReader.Outcomes.isAborted(stream.states()[i]));
       }
       return new Stretch(stream.first(), stream.first() + decided, aborted);
     }
@@ -36,10 +35,10 @@ public final class KnownAborts {
     }
   }
 
-  private final Ledger ledger;
+  private final IntentLogReader ledger;
   private CompletableFuture<Map<Long, Stretch>> known = CompletableFuture.completedFuture(Map.of());
 
-  public KnownAborts(Ledger ledger) {
+  public KnownAborts(IntentLogReader ledger) {
     this.ledger = ledger;
   }
 
@@ -73,7 +72,7 @@ public final class KnownAborts {
         .thenApply(
             page ->
                 page.streams().stream()
-                    .collect(Collectors.toMap(Ledger.Outcomes::stream, Stretch::of)));
+                    .collect(Collectors.toMap(IntentLogReader.Outcomes::stream, Stretch::of)));
   }
 
   private static boolean isAborted(Map<Long, Stretch> streams, TransferColumns.Id id) {

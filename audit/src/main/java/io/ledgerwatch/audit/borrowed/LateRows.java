@@ -1,8 +1,7 @@
 package io.ledgerwatch.audit.borrowed;
 
-import io.ledgerwatch.audit.copy.SeenHeartbeat;
-
 import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.audit.copy.SeenHeartbeat;
 
 /**
  * Tells a row that is late from one that will not come. A copy that applies rows one at a time, or

@@ -1,6 +1,5 @@
 package io.ledgerwatch.audit.borrowed;
 
-
 import io.ledgerwatch.audit.Hash;
 import java.nio.ByteBuffer;
 import java.util.Base64;

@@ -1,14 +1,13 @@
 package io.ledgerwatch.audit.borrowed;
 
-import io.ledgerwatch.audit.copy.Copy;
-import io.ledgerwatch.audit.copy.Waits;
-import io.ledgerwatch.audit.copy.WantedRows;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.audit.copy.Copy;
+import io.ledgerwatch.audit.copy.Waits;
+import io.ledgerwatch.audit.copy.WantedRows;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

@@ -1,5 +1,12 @@
 package io.ledgerwatch.audit.borrowed;
 
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.RowHistory;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.copy.Copies;
 import io.ledgerwatch.audit.copy.Copy;
 import io.ledgerwatch.audit.copy.CurrentSnapshots;
@@ -7,14 +14,6 @@ import io.ledgerwatch.audit.copy.LateCommits;
 import io.ledgerwatch.audit.copy.RolledBackReads;
 import io.ledgerwatch.audit.copy.Waits;
 import io.ledgerwatch.audit.copy.WantedRows;
-
-import io.ledgerwatch.api.CopyKind;
-import io.ledgerwatch.api.ForwardingStore;
-import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.api.RowHistory;
-import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Ledger;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +27,7 @@ import java.util.function.LongFunction;
  */
 public final class LentScans {
   private final Store store;
-  private final Ledger ledger;
+  private final IntentLogReader ledger;
   private final int slots;
   private final Waits waits;
   private final Map<String, Member> members = new ConcurrentHashMap<>();
@@ -39,7 +38,7 @@ public final class LentScans {
   public LentScans(
       Store plain,
       RowHistory lent,
-      Ledger ledger,
+      IntentLogReader ledger,
       int slots,
       LongFunction<CompletableFuture<Void>> afterMillis) {
     this.ledger = ledger;

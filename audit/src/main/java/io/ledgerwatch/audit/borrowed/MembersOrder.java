@@ -1,15 +1,14 @@
 package io.ledgerwatch.audit.borrowed;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.copy.Copy;
 import io.ledgerwatch.audit.copy.HeartbeatIndex;
 import io.ledgerwatch.audit.copy.HistoryEdges;
 import io.ledgerwatch.audit.copy.Waits;
 import io.ledgerwatch.audit.copy.WantedRows;
-
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.judge.Text;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,16 +1,15 @@
 package io.ledgerwatch.audit.borrowed;
 
-import io.ledgerwatch.audit.copy.Copy;
-import io.ledgerwatch.audit.copy.LaterChanges;
-import io.ledgerwatch.audit.copy.SeenHeartbeat;
-import io.ledgerwatch.audit.copy.WantedRows;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.borrowed.OrderedWrites.Pair;
 import io.ledgerwatch.audit.borrowed.OrderedWrites.Stretch;
+import io.ledgerwatch.audit.copy.Copy;
+import io.ledgerwatch.audit.copy.LaterChanges;
+import io.ledgerwatch.audit.copy.SeenHeartbeat;
+import io.ledgerwatch.audit.copy.WantedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,15 +1,14 @@
 package io.ledgerwatch.audit.borrowed;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.copy.Copy;
 import io.ledgerwatch.audit.copy.HeartbeatIndex;
 import io.ledgerwatch.audit.copy.LaterChanges;
 import io.ledgerwatch.audit.copy.SeenHeartbeat;
 import io.ledgerwatch.audit.copy.WantedRows;
-
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.judge.Text;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,15 +1,14 @@
 package io.ledgerwatch.audit.borrowed;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.audit.copy.Copy;
 import io.ledgerwatch.audit.copy.HeartbeatIndex;
 import io.ledgerwatch.audit.copy.HistoryEdges;
 import io.ledgerwatch.audit.copy.Notebook;
 import io.ledgerwatch.audit.copy.SeenHeartbeat;
 import io.ledgerwatch.audit.copy.Waits;
-
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import io.ledgerwatch.api.CopyState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

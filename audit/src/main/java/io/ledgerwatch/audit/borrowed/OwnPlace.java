@@ -1,7 +1,6 @@
 package io.ledgerwatch.audit.borrowed;
 
 import io.ledgerwatch.audit.copy.SeenHeartbeat;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

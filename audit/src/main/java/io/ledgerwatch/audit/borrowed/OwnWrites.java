@@ -1,15 +1,14 @@
 package io.ledgerwatch.audit.borrowed;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.copy.Copy;
 import io.ledgerwatch.audit.copy.Notebook;
 import io.ledgerwatch.audit.copy.SeenHeartbeat;
 import io.ledgerwatch.audit.copy.Waits;
 import io.ledgerwatch.audit.copy.WantedRows;
-
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.api.KeyRange;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,5 @@
 package io.ledgerwatch.audit.borrowed;
 
-
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.workload.Bank;

@@ -1,6 +1,5 @@
 package io.ledgerwatch.audit.borrowed;
 
-
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;

@@ -1,6 +1,5 @@
 package io.ledgerwatch.audit.borrowed;
 
-
 import io.ledgerwatch.audit.Hash;
 import org.agrona.collections.LongHashSet;
 

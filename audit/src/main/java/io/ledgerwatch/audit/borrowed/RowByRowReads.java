@@ -1,5 +1,13 @@
 package io.ledgerwatch.audit.borrowed;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Snapshots.Snapshot;
+import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.copy.ConcurrencyLimit;
 import io.ledgerwatch.audit.copy.Copy;
 import io.ledgerwatch.audit.copy.CurrentSnapshots;
@@ -9,15 +17,6 @@ import io.ledgerwatch.audit.copy.LaterChanges;
 import io.ledgerwatch.audit.copy.SeenHeartbeat;
 import io.ledgerwatch.audit.copy.Waits;
 import io.ledgerwatch.audit.copy.WantedRows;
-
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.api.Keys;
-import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.api.Snapshots.Snapshot;
-import io.ledgerwatch.api.Values;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,5 @@
 package io.ledgerwatch.audit.borrowed;
 
-import io.ledgerwatch.audit.copy.ConcurrencyLimit;
-import io.ledgerwatch.audit.copy.Copy;
-import io.ledgerwatch.audit.copy.Notebook;
-import io.ledgerwatch.audit.copy.Waits;
-import io.ledgerwatch.audit.copy.WantedRows;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.Changes;
@@ -20,9 +14,14 @@ import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.copy.ConcurrencyLimit;
+import io.ledgerwatch.audit.copy.Copy;
+import io.ledgerwatch.audit.copy.Notebook;
+import io.ledgerwatch.audit.copy.Waits;
+import io.ledgerwatch.audit.copy.WantedRows;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.workload.Bank;
 import java.util.ArrayList;
@@ -48,7 +47,7 @@ public final class StorePast {
 
   private final ConcurrencyLimit gate = new ConcurrencyLimit(1);
   private final Store store;
-  private final Ledger ledger;
+  private final IntentLogReader ledger;
   private final int slots;
   private final Copy lender;
   private final Waits waits;
@@ -87,7 +86,7 @@ public final class StorePast {
 
   public StorePast(
       Store store,
-      Ledger ledger,
+      IntentLogReader ledger,
       Copy lender,
       String follower,
       Bank bank,

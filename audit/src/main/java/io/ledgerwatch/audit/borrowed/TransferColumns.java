@@ -1,8 +1,5 @@
 package io.ledgerwatch.audit.borrowed;
 
-import io.ledgerwatch.audit.copy.Copy;
-import io.ledgerwatch.audit.copy.WantedRows;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.Changes;
@@ -10,10 +7,12 @@ import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots.Snapshot;
 import io.ledgerwatch.audit.Hash;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.copy.Copy;
+import io.ledgerwatch.audit.copy.WantedRows;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -32,7 +31,8 @@ import org.agrona.collections.LongHashSet;
  *
  * @param texts a hash of each slot's key and value
  */
-public record TransferColumns(Longs positions, Longs slots, Longs sequences, Longs texts, BitSet fences) {
+public record TransferColumns(
+    Longs positions, Longs slots, Longs sequences, Longs texts, BitSet fences) {
   /** A transfer, by its slot. */
   public record Id(long slot, long sequence) {
     public long stream() {
@@ -68,7 +68,8 @@ public record TransferColumns(Longs positions, Longs slots, Longs sequences, Lon
   }
 
   /** The same, with each fence as a transfer of its sequence number. */
-  public static CompletableFuture<TransferColumns> withFences(Copy history, long after, long through) {
+  public static CompletableFuture<TransferColumns> withFences(
+      Copy history, long after, long through) {
     return of(new Changes(0)).read(history, after, through, true);
   }
 
@@ -82,7 +83,8 @@ public record TransferColumns(Longs positions, Longs slots, Longs sequences, Lon
   }
 
   /** What the log has of some transfers. Those out of its reach are left out. */
-  public static CompletableFuture<Map<Id, Transfer>> logged(Ledger ledger, Collection<Id> ids, int slots) {
+  public static CompletableFuture<Map<Id, Transfer>> logged(
+      IntentLogReader ledger, Collection<Id> ids, int slots) {
     if (ids.isEmpty()) {
       return completedFuture(Map.of());
     }

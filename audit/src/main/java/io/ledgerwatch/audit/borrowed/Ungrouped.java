@@ -1,5 +1,12 @@
 package io.ledgerwatch.audit.borrowed;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.copy.Copy;
 import io.ledgerwatch.audit.copy.Differences;
 import io.ledgerwatch.audit.copy.HeartbeatIndex;
@@ -8,14 +15,6 @@ import io.ledgerwatch.audit.copy.SeenHeartbeat;
 import io.ledgerwatch.audit.copy.Step;
 import io.ledgerwatch.audit.copy.Waits;
 import io.ledgerwatch.audit.copy.WantedRows;
-
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.api.Keys;
-import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.audit.Heartbeat;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

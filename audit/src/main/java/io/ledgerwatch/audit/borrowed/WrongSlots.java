@@ -1,17 +1,16 @@
 package io.ledgerwatch.audit.borrowed;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.copy.Copy;
 import io.ledgerwatch.audit.copy.CurrentSnapshots;
 import io.ledgerwatch.audit.copy.HeartbeatIndex;
 import io.ledgerwatch.audit.copy.SeenHeartbeat;
 import io.ledgerwatch.audit.copy.Waits;
 import io.ledgerwatch.audit.copy.WantedRows;
-
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import io.ledgerwatch.api.Changes;
-import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.audit.Receipt;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

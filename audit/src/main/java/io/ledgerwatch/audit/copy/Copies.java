@@ -1,5 +1,10 @@
 package io.ledgerwatch.audit.copy;
 
+import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.CopyKind.History;
+import io.ledgerwatch.api.Promise;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.borrowed.BorrowedHistory;
 import io.ledgerwatch.audit.borrowed.Departures;
 import io.ledgerwatch.audit.borrowed.Inventions;
@@ -11,12 +16,6 @@ import io.ledgerwatch.audit.borrowed.OwnWrites;
 import io.ledgerwatch.audit.borrowed.RowByRowReads;
 import io.ledgerwatch.audit.borrowed.StorePast;
 import io.ledgerwatch.audit.borrowed.Ungrouped;
-
-import io.ledgerwatch.api.CopyKind;
-import io.ledgerwatch.api.CopyKind.History;
-import io.ledgerwatch.api.Promise;
-import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.audit.workload.Workload;
 import java.util.HashMap;
@@ -62,7 +61,7 @@ public final class Copies {
    */
   public static Store uniform(
       Store store,
-      Ledger ledger,
+      IntentLogReader ledger,
       Bank bank,
       int slots,
       Notebook notebook,
@@ -152,7 +151,7 @@ public final class Copies {
   }
 
   private record Given(
-      Store store, Ledger ledger, Bank bank, int slots, Waits waits, Notebook notebook) {}
+      Store store, IntentLogReader ledger, Bank bank, int slots, Waits waits, Notebook notebook) {}
 
   /** Gives old reads to a copy that has only a history. */
   private static Copy rolled(Copy copy, String name, Given given) {

@@ -1,8 +1,5 @@
 package io.ledgerwatch.audit.copy;
 
-import io.ledgerwatch.audit.borrowed.Recent;
-import io.ledgerwatch.audit.borrowed.TransferColumns;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.Changes;
@@ -12,6 +9,8 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.borrowed.Recent;
+import io.ledgerwatch.audit.borrowed.TransferColumns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

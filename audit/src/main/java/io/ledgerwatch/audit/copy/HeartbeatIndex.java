@@ -86,7 +86,8 @@ public final class HeartbeatIndex {
     return read(history, position, newest).thenApply(beats -> new Known(position, beats));
   }
 
-  public static CompletableFuture<List<SeenHeartbeat>> read(Copy history, long after, long through) {
+  public static CompletableFuture<List<SeenHeartbeat>> read(
+      Copy history, long after, long through) {
     return history
         .changes(WantedRows.HEARTBEAT, after, through)
         .thenApply(

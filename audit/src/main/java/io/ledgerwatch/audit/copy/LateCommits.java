@@ -1,12 +1,11 @@
 package io.ledgerwatch.audit.copy;
 
-import io.ledgerwatch.audit.borrowed.TransferColumns;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.Snapshots.Snapshot;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.borrowed.TransferColumns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +26,7 @@ public final class LateCommits {
   /** The most windows that one snapshot is asked about, unless it lacks a commit. */
   private static final int MAX_WINDOWS = 80;
 
-  private final Ledger ledger;
+  private final IntentLogReader ledger;
   private final int slots;
 
   private Known known = new Known(new SeenHeartbeat(Long.MAX_VALUE, ""), Set.of());
@@ -41,7 +40,7 @@ public final class LateCommits {
    */
   record Known(SeenHeartbeat settled, Set<TransferColumns.Id> overdue) {}
 
-  public LateCommits(Ledger ledger, int slots) {
+  public LateCommits(IntentLogReader ledger, int slots) {
     this.ledger = ledger;
     this.slots = slots;
   }

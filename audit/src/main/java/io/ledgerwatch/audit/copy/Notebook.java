@@ -1,8 +1,7 @@
 package io.ledgerwatch.audit.copy;
 
-import io.ledgerwatch.audit.borrowed.OwnPlace;
-
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.borrowed.OwnPlace;
 import java.util.Comparator;
 import java.util.Optional;
 

@@ -25,7 +25,8 @@ public final class Replacements {
     return copy.changes(range, after, through, filter::take).thenRun(filter::end);
   }
 
-  public static CompletableFuture<Changes> list(Copy copy, WantedRows wanted, long after, long through) {
+  public static CompletableFuture<Changes> list(
+      Copy copy, WantedRows wanted, long after, long through) {
     Changes all = new Changes(16);
     Replacements filter =
         new Replacements(page -> IntStream.range(0, page.size()).forEach(i -> all.add(page, i)));

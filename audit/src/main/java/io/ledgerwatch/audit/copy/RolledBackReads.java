@@ -47,7 +47,8 @@ public final class RolledBackReads implements Copy {
   private final LateCommits latecomers;
   private final CopyKind.History source;
 
-  public RolledBackReads(Copy history, CurrentSnapshots present, Waits waits, LateCommits latecomers) {
+  public RolledBackReads(
+      Copy history, CurrentSnapshots present, Waits waits, LateCommits latecomers) {
     this.history = history;
     this.present = present;
     this.waits = waits;

@@ -1,8 +1,7 @@
 package io.ledgerwatch.audit.copy;
 
-import io.ledgerwatch.audit.borrowed.TransferColumns;
-
 import io.ledgerwatch.api.Snapshots.Snapshot;
+import io.ledgerwatch.audit.borrowed.TransferColumns;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.collections.Long2ObjectHashMap;

@@ -1,20 +1,19 @@
 package io.ledgerwatch.audit.copy;
 
-import io.ledgerwatch.audit.borrowed.KnownAborts;
-import io.ledgerwatch.audit.borrowed.TransferColumns;
-
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Decimal;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.borrowed.KnownAborts;
+import io.ledgerwatch.audit.borrowed.TransferColumns;
 import io.ledgerwatch.audit.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * @param transfers the transfers that they tell of
  * @param wrong the accounts whose net change is not that of the transfers
  */
-@SuppressWarnings("ArrayRecordComponent") public // Steps are never compared.
+@SuppressWarnings("ArrayRecordComponent")
+public // Steps are never compared.
 record Step(
     long after,
     long through,
@@ -63,7 +63,7 @@ record Step(
    */
   public record Reader(
       Copy copy,
-      Ledger ledger,
+      IntentLogReader ledger,
       KnownAborts aborts,
       Workload workload,
       int ring,

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keys null for all of the range
  */
-@SuppressWarnings("ArrayRecordComponent") public // Compared by content below.
+@SuppressWarnings("ArrayRecordComponent")
+public // Compared by content below.
 record WantedRows(KeyRange range, long @Nullable [] keys) {
   public static final WantedRows HEARTBEAT = keys(Keys.of(Keys.MARKERS, 0));
   public static final WantedRows ACCOUNTS = all(KeyRange.table(Keys.ACCOUNTS));

@@ -7,7 +7,10 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.DisputeExhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.ListingExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Setting;
@@ -45,7 +48,7 @@ record EvidenceFormatOne(Finding reported, Known setting, List<Stored> exhibits)
     @Override
     public List<Exhibit> migrate(Known setting) {
       return List.of(
-          new Exhibit.Listing(
+          new ListingExhibit(
               copy,
               version - 1,
               version,
@@ -64,10 +67,10 @@ record EvidenceFormatOne(Finding reported, Known setting, List<Stored> exhibits)
       List<Exhibit.Slot> views =
           slots.stream().map(slot -> new Exhibit.Slot(slot.copy, true, slot.value)).toList();
       if (told.outcome() != settled.outcome()) {
-        return List.of(new Exhibit.Disputed(new Dispute(told, settled), version, version, views));
+        return List.of(new DisputeExhibit(new Dispute(told, settled), version, version, views));
       }
       // Both say committed, at two versions.
-      List<Exhibit.Shown> shown = new ArrayList<>();
+      List<PlacementExhibit.Shown> shown = new ArrayList<>();
       for (Slot slot :
           slots.isEmpty()
               ? List.of(
@@ -77,14 +80,14 @@ record EvidenceFormatOne(Finding reported, Known setting, List<Stored> exhibits)
                       Streams.slotKey(told.stream(), 0, 1),
                       told.receipt().text()))
               : slots) {
-        Exhibit.Write write =
-            new Exhibit.Write(
+        PlacementExhibit.Write write =
+            new PlacementExhibit.Write(
                 settled.version(),
                 settled.version(),
                 new Exhibit.Change(settled.version(), slot.key, null, slot.value));
-        shown.add(new Exhibit.Shown(slot.copy, true, 0, List.of(write), List.of()));
+        shown.add(new PlacementExhibit.Shown(slot.copy, true, 0, List.of(write), List.of()));
       }
-      return List.of(new Exhibit.Placement(TransferId.of(told), told, shown));
+      return List.of(new PlacementExhibit(TransferId.of(told), told, shown));
     }
   }
 

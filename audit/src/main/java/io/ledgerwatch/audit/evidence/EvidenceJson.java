@@ -4,7 +4,15 @@ import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Migration;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.exhibit.BranchExhibit;
+import io.ledgerwatch.audit.exhibit.CopyStateMismatch;
+import io.ledgerwatch.audit.exhibit.DropsExhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.MemberRollback;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.audit.workload.Bank;
@@ -24,21 +32,21 @@ public final class EvidenceJson {
   public static final Migration MIGRATION =
       Migration.NONE
           .add(Bank.class, "terms", Terms.PLAIN)
-          .add(Exhibit.Branch.class, "unlisted", null)
-          .add(Exhibit.Dropped.class, "markers", false)
-          .add(Exhibit.Lapse.class, "mayMisread", false)
-          .add(Exhibit.Loss.class, "mayBeginEarlier", null)
-          .add(Exhibit.Loss.class, "mayEndLater", false)
-          .add(Exhibit.Loss.class, "unanswered", Exhibit.NoReply.NONE)
-          .add(Exhibit.Placement.class, "aborted", 0L)
-          .add(Exhibit.Remains.class, "skipped", List.of())
-          .add(Exhibit.Remains.class, "weighing", null)
-          .add(Exhibit.Row.class, "readBy", null)
-          .add(Exhibit.Row.class, "lender", null)
+          .add(BranchExhibit.class, "unlisted", null)
+          .add(DropsExhibit.class, "markers", false)
+          .add(MemberRollback.class, "mayMisread", false)
+          .add(LossExhibit.class, "mayBeginEarlier", null)
+          .add(LossExhibit.class, "mayEndLater", false)
+          .add(LossExhibit.class, "unanswered", LossExhibit.NoReply.NONE)
+          .add(PlacementExhibit.class, "aborted", 0L)
+          .add(CopyStateMismatch.class, "skipped", List.of())
+          .add(CopyStateMismatch.class, "weighing", null)
+          .add(RowExhibit.class, "readBy", null)
+          .add(RowExhibit.class, "lender", null)
           .add(Exhibit.Slot.class, "wentBack", false)
-          .add(Exhibit.Step.class, "held", null)
-          .add(Exhibit.Write.class, "after", null)
-          .add(Exhibit.Write.class, "own", null)
+          .add(StepExhibit.class, "held", null)
+          .add(PlacementExhibit.Write.class, "after", null)
+          .add(PlacementExhibit.Write.class, "own", null)
           .add(Finding.class, "checks", List.of())
           .add(Finding.class, "label", null)
           .add(Finding.class, "lost", null)

@@ -8,6 +8,9 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.judge.Text;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -102,22 +105,24 @@ record StoredCommit(long version, List<View> copies, List<Transfer> logged, List
     if (changes.isEmpty()) {
       writes.values().forEach(its -> its.forEach(change -> keys.add(change.key())));
     }
-    List<Exhibit.Peer> peers = new ArrayList<>();
+    List<StepExhibit.Peer> peers = new ArrayList<>();
     writes.forEach(
         (copy, its) ->
             its.stream()
                 .filter(change -> !copy.equals(view.copy) && keys.contains(change.key()))
-                .forEach(change -> peers.add(new Exhibit.Peer(copy, change))));
-    Exhibit.Grain grain =
-        view.listsAll || !view.history.isEmpty() ? Exhibit.Grain.POSITION : Exhibit.Grain.READS;
-    return new Exhibit.Step(
+                .forEach(change -> peers.add(new StepExhibit.Peer(copy, change))));
+    StepExhibit.Grain grain =
+        view.listsAll || !view.history.isEmpty()
+            ? StepExhibit.Grain.POSITION
+            : StepExhibit.Grain.READS;
+    return new StepExhibit(
         view.copy, grain, version, version, List.copyOf(keys), changes, peers, logged);
   }
 
   private Exhibit loss(Transfer record) {
     List<Exhibit.Slot> slots =
         copies.stream().map(view -> new Exhibit.Slot(view.copy, true, null)).toList();
-    return new Exhibit.Loss(
+    return new LossExhibit(
         null,
         record,
         version,
@@ -154,12 +159,12 @@ record StoredCommit(long version, List<View> copies, List<Transfer> logged, List
     // Only one version was read, so a copy cannot be missing a transfer that belongs to another.
     boolean elsewhere =
         record != null && record.outcome() == Outcome.COMMITTED && record.version() != version;
-    List<Exhibit.Shown> shown = new ArrayList<>();
+    List<PlacementExhibit.Shown> shown = new ArrayList<>();
     writes.forEach(
         (copy, changes) -> {
-          List<Exhibit.Write> its =
+          List<PlacementExhibit.Write> its =
               receipts.getOrDefault(copy, List.of()).stream()
-                  .map(change -> new Exhibit.Write(version, version, change))
+                  .map(change -> new PlacementExhibit.Write(version, version, change))
                   .toList();
           if (!elsewhere || !its.isEmpty()) {
             List<Change> rows =
@@ -167,9 +172,9 @@ record StoredCommit(long version, List<View> copies, List<Transfer> logged, List
                     .filter(
                         change -> change.key() == receipt.from() || change.key() == receipt.to())
                     .toList();
-            shown.add(new Exhibit.Shown(copy, true, 0, its, rows));
+            shown.add(new PlacementExhibit.Shown(copy, true, 0, its, rows));
           }
         });
-    return new Exhibit.Placement(id, known, shown);
+    return new PlacementExhibit(id, known, shown);
   }
 }

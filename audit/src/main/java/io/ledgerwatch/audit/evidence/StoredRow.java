@@ -1,8 +1,9 @@
 package io.ledgerwatch.audit.evidence;
 
 import io.ledgerwatch.audit.exhibit.Exhibit;
-import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
-import io.ledgerwatch.audit.exhibit.Exhibit.Source;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Observation;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Source;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.workload.Bank;
 import java.util.ArrayList;
@@ -40,7 +41,7 @@ record StoredRow(long key, long version, long verified, boolean opening, List<Vi
   @Override
   public List<Exhibit> migrate(EvidenceFormatOne.Known setting) {
     return copies.stream()
-        .<Exhibit>map(view -> new Exhibit.Row(view.copy, key, observations(view, setting.bank())))
+        .<Exhibit>map(view -> new RowExhibit(view.copy, key, observations(view, setting.bank())))
         .toList();
   }
 

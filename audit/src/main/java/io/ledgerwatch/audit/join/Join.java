@@ -1,7 +1,7 @@
 package io.ledgerwatch.audit.join;
 
 import io.ledgerwatch.audit.Hash;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Receipts;
 import io.ledgerwatch.audit.capture.Weights;
@@ -151,7 +151,7 @@ public final class Join {
     return cleared;
   }
 
-  /** The question for {@link Ledger#outcomes}. */
+  /** The question for {@link IntentLogReader#outcomes}. */
   public Map<Long, Long> wanted() {
     Map<Long, Long> from = byStream(StreamJoin::firm);
     retired.keySet().forEach(stream -> from.put(stream, Long.MAX_VALUE));
@@ -200,9 +200,9 @@ public final class Join {
    * @param window the last whose heartbeat had been acknowledged when the question was asked
    * @param poll this answer's number; each is higher than the one before
    */
-  public void take(Ledger.Page page, long window, int poll) {
+  public void take(IntentLogReader.Page page, long window, int poll) {
     Map<Long, Long> intentsOf = new HashMap<>();
-    for (Ledger.Outcomes outcomes : page.streams()) {
+    for (IntentLogReader.Outcomes outcomes : page.streams()) {
       long id = outcomes.stream();
       if (!retired.containsKey(id) && (page.whole() || streams.containsKey(id))) {
         StreamJoin stream = stream(id);

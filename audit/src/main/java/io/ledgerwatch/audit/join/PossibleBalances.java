@@ -3,7 +3,7 @@ package io.ledgerwatch.audit.join;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Decimal;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.WrongReads;
@@ -63,7 +63,7 @@ public final class PossibleBalances {
    * @param executor runs {@code side}, one task at a time
    */
   public static CompletableFuture<Optional<PossibleBalances>> read(
-      Ledger log,
+      IntentLogReader log,
       KeyRange range,
       Map<Long, Long> before,
       Join.State later,

@@ -2,7 +2,7 @@ package io.ledgerwatch.audit.join;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
@@ -59,13 +59,13 @@ public final class SlotMoves {
     }
   }
 
-  private final Ledger log;
+  private final IntentLogReader log;
   private final long hashKey;
   private final int ring;
   private final List<Walk> walks = new ArrayList<>();
   private long sum;
 
-  private SlotMoves(Ledger log, long hashKey, int ring) {
+  private SlotMoves(IntentLogReader log, long hashKey, int ring) {
     this.log = log;
     this.hashKey = hashKey;
     this.ring = ring;
@@ -73,7 +73,7 @@ public final class SlotMoves {
 
   /** Empty if a record that it needs is out of reach. It goes on in the log's threads. */
   public static CompletableFuture<OptionalLong> between(
-      Ledger log, long hashKey, int ring, Join.State from, Join.State to) {
+      IntentLogReader log, long hashKey, int ring, Join.State from, Join.State to) {
     SlotMoves moves = new SlotMoves(log, hashKey, ring);
     // A stream is let go only when all of it is verified, so one that has gone wrote nothing.
     to.streams()

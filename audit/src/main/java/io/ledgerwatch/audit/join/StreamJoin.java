@@ -1,6 +1,6 @@
 package io.ledgerwatch.audit.join;
 
-import io.ledgerwatch.audit.Ledger.Outcomes;
+import io.ledgerwatch.audit.IntentLogReader.Outcomes;
 import io.ledgerwatch.audit.TransferId;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,11 +1,11 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.LostAmounts;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
 import io.ledgerwatch.audit.workload.Operation;
 import java.util.List;
 import java.util.stream.Stream;
@@ -94,9 +94,9 @@ public record Anomaly(
    * fault in between may have given it that value by chance.
    */
   long seenAt(Exhibit exhibit) {
-    return kind == Kind.UNDONE_COMMIT && exhibit instanceof Exhibit.Row row
+    return kind == Kind.UNDONE_COMMIT && exhibit instanceof RowExhibit row
         ? row.observations().stream()
-            .mapToLong(Exhibit.Observation::position)
+            .mapToLong(RowExhibit.Observation::position)
             .filter(at -> at > badAt)
             .findFirst()
             .orElse(badAt)

@@ -1,11 +1,11 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LostMarker;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ public final class BookkeepingRule {
     return Decimal.read(bytes, 0, bytes.length) >= written;
   }
 
-  static List<Anomaly> anomalies(Setting setting, Exhibit.Unkept exhibit) {
+  static List<Anomaly> anomalies(Setting setting, LostMarker exhibit) {
     List<Exhibit.Slot> rows = exhibit.rows();
     if (rows.isEmpty()
         || rows.stream()

@@ -1,12 +1,11 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.exhibit.BranchExhibit;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -20,10 +19,10 @@ import java.util.stream.Stream;
 public final class BranchRule {
   private BranchRule() {}
 
-  static List<Anomaly> anomalies(Exhibit.Branch branch) {
-    Exhibit.Side own = side(branch);
+  static List<Anomaly> anomalies(BranchExhibit branch) {
+    BranchExhibit.Side own = side(branch);
     Transfer transfer = branch.transfer();
-    Exhibit.Unlisted unlisted = branch.unlisted();
+    BranchExhibit.Unlisted unlisted = branch.unlisted();
     if (unlisted != null) {
       return isApart(branch) ? List.of(unlisted(branch, unlisted)) : List.of();
     }
@@ -51,7 +50,7 @@ public final class BranchRule {
             branch.lacked());
     boolean named = branch.own() != 0;
     boolean outvoted = isOutvoted(branch);
-    List<String> answered = branch.sides().stream().map(Exhibit.Side::copy).toList();
+    List<String> answered = branch.sides().stream().map(BranchExhibit.Side::copy).toList();
     return List.of(
         new Anomaly(
             Kind.SPLIT_BRAIN,
@@ -68,7 +67,7 @@ public final class BranchRule {
   }
 
   /** No other member can have been given a commit that is in no history, so none has lost it. */
-  private static Anomaly unlisted(Exhibit.Branch branch, Exhibit.Unlisted unlisted) {
+  private static Anomaly unlisted(BranchExhibit branch, BranchExhibit.Unlisted unlisted) {
     Finding.Lost stranded = branch.stranded();
     String setting =
         unlisted.setting().isEmpty()
@@ -95,7 +94,7 @@ public final class BranchRule {
     return new Anomaly(
         Kind.SPLIT_BRAIN,
         List.of(branch.copy()),
-        branch.sides().stream().map(Exhibit.Side::copy).toList(),
+        branch.sides().stream().map(BranchExhibit.Side::copy).toList(),
         Anomaly.Blame.UNPROVEN,
         null,
         unlisted.after(),
@@ -107,19 +106,19 @@ public final class BranchRule {
   }
 
   /** Whether some members are on another history than the branch's, and most are not on its own. */
-  public static boolean isApart(Exhibit.Branch branch) {
+  public static boolean isApart(BranchExhibit branch) {
     int apart = apart(branch).size();
     return apart > 0 && 2 * (branch.sides().size() - apart) <= branch.members();
   }
 
   /** Whether most members are on another history than the branch's. */
-  public static boolean isOutvoted(Exhibit.Branch branch) {
+  public static boolean isOutvoted(BranchExhibit branch) {
     return 2 * apart(branch).size() > branch.members();
   }
 
   /** The members whose snapshot cannot lie on one history with the branch's. */
-  private static List<String> apart(Exhibit.Branch branch) {
-    Exhibit.Side own = side(branch);
+  private static List<String> apart(BranchExhibit branch) {
+    BranchExhibit.Side own = side(branch);
     return branch.sides().stream()
         .filter(
             other ->
@@ -130,12 +129,12 @@ public final class BranchRule {
                         : !other.holds()
                             && (own.shows().lacks(other.shows())
                                 || (other.holdsLacking() && !own.holdsLacking())))
-        .map(Exhibit.Side::copy)
+        .map(BranchExhibit.Side::copy)
         .toList();
   }
 
   /** What the branch's own member shows. */
-  public static Exhibit.Side side(Exhibit.Branch branch) {
+  public static BranchExhibit.Side side(BranchExhibit branch) {
     return branch.sides().stream()
         .filter(side -> side.copy().equals(branch.copy()))
         .findFirst()

@@ -1,11 +1,13 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.exhibit.BranchExhibit;
+import io.ledgerwatch.audit.exhibit.CopyStateMismatch;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,7 @@ final class Caveats {
    */
   static boolean mayFollowUnseenSwaps(Event cause) {
     return cause.is(Kind.MISPLACED_COMMIT)
-        && cause.exhibit() instanceof Exhibit.Placement placement
+        && cause.exhibit() instanceof PlacementExhibit placement
         && placement.copies().stream()
             .anyMatch(shown -> !shown.numbered() && cause.copies().contains(shown.copy()));
   }
@@ -45,10 +47,10 @@ final class Caveats {
   private static String wentBackUnread(Group entry) {
     Event cause = entry.cause();
     boolean lacksACommit =
-        cause.exhibit() instanceof Exhibit.Branch branch
+        cause.exhibit() instanceof BranchExhibit branch
             ? branch.lacked() > 0
             : cause.is(Kind.MISSING_COMMIT)
-                && (!cause.cleared().isEmpty() || cause.exhibit() instanceof Exhibit.Loss);
+                && (!cause.cleared().isEmpty() || cause.exhibit() instanceof LossExhibit);
     return (lacksACommit && !entry.setting.downstream().containsAll(cause.copies()))
         ? "Nothing tells whether what is missing was never applied there, or was lost again before it was read."
         : "";
@@ -57,7 +59,7 @@ final class Caveats {
   /** With no history, reads are all that shows what a copy stores. */
   private static String readOrStored(Group entry) {
     boolean ofRowsAlone =
-        entry.cause().exhibit() instanceof Exhibit.Remains remains
+        entry.cause().exhibit() instanceof CopyStateMismatch remains
             && remains.mishaps().equals(Mishaps.NONE);
     return ofRowsAlone && !entry.setting.listsCommits()
         ? "Without row history, nothing tells whether those rows are stored, or every read of them was wrong."

@@ -1,15 +1,14 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.exhibit.DropsExhibit;
 import java.util.List;
 
 /** A follower that leaves out a change to one of the run's rows has applied part of a commit. */
 final class DropRule {
   private DropRule() {}
 
-  static List<Anomaly> anomalies(Exhibit.Dropped dropped) {
+  static List<Anomaly> anomalies(DropsExhibit dropped) {
     long count = dropped.is() - dropped.was();
     String remark =
         "By its own count it has left out "
@@ -35,10 +34,10 @@ final class DropRule {
    * A wrong read says less: it has met the row that was left out.
    */
   static boolean explains(Event cause, Event effect) {
-    Event other = cause.exhibit() instanceof Exhibit.Dropped ? effect : cause;
+    Event other = cause.exhibit() instanceof DropsExhibit ? effect : cause;
     return cause.copies().containsAll(effect.copies())
         && !effect.copies().isEmpty()
-        && !(other.exhibit() instanceof Exhibit.Dropped)
+        && !(other.exhibit() instanceof DropsExhibit)
         && other.is(Kind.WRONG_READ) == other.equals(effect)
         && effect.anomaly().badAt() > cause.anomaly().goodThrough();
   }

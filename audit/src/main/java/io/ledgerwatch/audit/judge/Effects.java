@@ -1,8 +1,17 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.exhibit.DisputeExhibit;
+import io.ledgerwatch.audit.exhibit.DropsExhibit;
+import io.ledgerwatch.audit.exhibit.ListingExhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.MemberRollback;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.ReadsExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
+import io.ledgerwatch.audit.exhibit.StoredRowExhibit;
+import io.ledgerwatch.audit.exhibit.VanishedExhibit;
 import java.util.Collections;
 import java.util.List;
 
@@ -19,13 +28,13 @@ final class Effects {
 
   /** Whether a transfer went on from a row that was damaged already. */
   static boolean met(Event commit, Event damage) {
-    return damage.exhibit() instanceof Exhibit.Row
+    return damage.exhibit() instanceof RowExhibit
         && commit.isWrittenByATransfer()
         && commit.met(damage);
   }
 
   static boolean follow(Setting setting, Event cause, Event effect) {
-    if (cause.exhibit() instanceof Exhibit.Dropped || effect.exhibit() instanceof Exhibit.Dropped) {
+    if (cause.exhibit() instanceof DropsExhibit || effect.exhibit() instanceof DropsExhibit) {
       return DropRule.explains(cause, effect);
     }
     if (cause.is(Kind.SPLIT_BRAIN)) {
@@ -52,7 +61,7 @@ final class Effects {
         ? one.copies().equals(other.copies())
             && setting.borrowers().containsAll(one.copies())
             && !isBesideASkip(one, other)
-        : other.exhibit() instanceof Exhibit.Row
+        : other.exhibit() instanceof RowExhibit
             ? one.copies().containsAll(other.copies())
             : !Collections.disjoint(one.copies(), other.copies()) && one.blamesAlike(other);
   }
@@ -60,8 +69,8 @@ final class Effects {
   /** A commit that a borrower skipped explains no wrong balance in another account. */
   private static boolean isBesideASkip(Event skip, Event row) {
     return skip.is(Kind.MISSING_COMMIT)
-        && skip.exhibit() instanceof Exhibit.Placement
-        && row.exhibit() instanceof Exhibit.Row
+        && skip.exhibit() instanceof PlacementExhibit
+        && row.exhibit() instanceof RowExhibit
         && !skip.involves(row);
   }
 
@@ -73,7 +82,7 @@ final class Effects {
     return cause.is(Kind.MISPLACED_COMMIT)
         && effect.is(Kind.MISSING_COMMIT)
         && !effect.showsDivergence()
-        && effect.filings().stream().allMatch(one -> one.exhibit() instanceof Exhibit.Placement)
+        && effect.filings().stream().allMatch(one -> one.exhibit() instanceof PlacementExhibit)
         && effect.copies().size() > cause.copies().size()
         && effect.cleared().equals(cause.copies());
   }
@@ -95,7 +104,7 @@ final class Effects {
   private static boolean ofASplit(Event cause, Event effect) {
     return !effect.is(Kind.SPLIT_BRAIN)
         && (effect.is(Kind.WRONG_READ)
-            || effect.exhibit() instanceof Exhibit.Disputed
+            || effect.exhibit() instanceof DisputeExhibit
             || (!effect.isWrongInItself() && reaches(cause, effect)));
   }
 
@@ -104,7 +113,7 @@ final class Effects {
    * history and its replies, beginning with those of the markers before its first lost transfer.
    */
   private static boolean ofALapse(Event cause, Event effect) {
-    return cause.exhibit() instanceof Exhibit.Lapse lapse
+    return cause.exhibit() instanceof MemberRollback lapse
         && effect.comparesCopies()
         && !effect.is(Kind.LOST_HISTORY)
         && !effect.is(Kind.DAMAGED_ROW)
@@ -113,18 +122,18 @@ final class Effects {
 
   /** It applies later commits to rows that are outdated or absent, and so gets those wrong too. */
   private static boolean ofARestoredFollower(Event cause, Event effect) {
-    return cause.exhibit() instanceof Exhibit.Vanished
-        && !(effect.exhibit() instanceof Exhibit.Vanished)
+    return cause.exhibit() instanceof VanishedExhibit
+        && !(effect.exhibit() instanceof VanishedExhibit)
         && cause.copies().equals(effect.copies());
   }
 
   /** The store may have gone back between two answers, or between one copy's and the others'. */
   private static boolean ofGoingBack(Event cause, Event effect) {
-    return cause.exhibit() instanceof Exhibit.Loss loss
+    return cause.exhibit() instanceof LossExhibit loss
         && loss.fork() != null
         && effect.anomaly().badAt() > loss.after()
         && (effect.is(Kind.WRONG_READ)
-            ? !(effect.exhibit() instanceof Exhibit.Reads)
+            ? !(effect.exhibit() instanceof ReadsExhibit)
             : effect.is(Kind.MISSING_COMMIT)
                 && (!effect.anomaly().isPlaced()
                     || effect.copies().size() > 1
@@ -136,7 +145,7 @@ final class Effects {
    * A loss is placed at its first transfer, and may have taken fences and heartbeats before that.
    */
   private static boolean lacksNoTransfer(Event missing) {
-    return missing.exhibit() instanceof Exhibit.Step step && step.changes().isEmpty();
+    return missing.exhibit() instanceof StepExhibit step && step.changes().isEmpty();
   }
 
   /**
@@ -166,7 +175,7 @@ final class Effects {
   /** Across a gap a row is known only to have gone wrong somewhere, unless a commit shows where. */
   private static boolean inAGap(Setting setting, Event cause, Event effect) {
     return effect.isHeldAgainstAnotherCopy()
-        && !(cause.exhibit() instanceof Exhibit.Row)
+        && !(cause.exhibit() instanceof RowExhibit)
         && (cause.anomaly().blame() == Anomaly.Blame.OWN || cause.showsASwap(setting))
         && cause.copies().containsAll(effect.copies())
         && cause.wrongAccounts().containsAll(effect.wrongAccounts());
@@ -175,9 +184,9 @@ final class Effects {
   /** Reads are judged, and snapshots rolled back, by slots that this copy has filled wrongly. */
   private static boolean ofWrongSlots(Setting setting, Event cause, Event effect) {
     return setting.listsCommits()
-        && cause.exhibit() instanceof Exhibit.Placement
+        && cause.exhibit() instanceof PlacementExhibit
         && effect.is(Kind.WRONG_READ)
-        && !(effect.exhibit() instanceof Exhibit.Listing)
+        && !(effect.exhibit() instanceof ListingExhibit)
         && cause.copies().equals(effect.copies());
   }
 
@@ -186,9 +195,9 @@ final class Effects {
    */
   private static boolean ofDamagedSlots(Event cause, Event effect) {
     return cause.isDamageAtRest()
-        && cause.exhibit() instanceof Exhibit.Row
+        && cause.exhibit() instanceof RowExhibit
         && !cause.outlastedWrongReads()
-        && effect.exhibit() instanceof Exhibit.Reads read
+        && effect.exhibit() instanceof ReadsExhibit read
         && ReadRule.isOfASlot(read.reads())
         && cause.copies().equals(effect.copies());
   }
@@ -197,10 +206,9 @@ final class Effects {
   private static boolean ofChangedReceipts(Setting setting, Event cause, Event effect) {
     return !setting.listsCommits()
         && cause.is(Kind.DAMAGED_ROW)
-        && cause.exhibit() instanceof Exhibit.Stored row
+        && cause.exhibit() instanceof StoredRowExhibit row
         && Text.isSlot(row.key())
-        && (effect.exhibit() instanceof Exhibit.Step
-            || effect.exhibit() instanceof Exhibit.Placement)
+        && (effect.exhibit() instanceof StepExhibit || effect.exhibit() instanceof PlacementExhibit)
         && cause.copies().equals(effect.copies());
   }
 
@@ -228,9 +236,9 @@ final class Effects {
 
   /** Commits that no member has placed share a position, so their copy's own order decides. */
   private static boolean mayPrecede(Event cause, Event effect) {
-    if (cause.exhibit() instanceof Exhibit.Step first
-        && effect.exhibit() instanceof Exhibit.Step second
-        && first.grain() == Exhibit.Grain.POSITION
+    if (cause.exhibit() instanceof StepExhibit first
+        && effect.exhibit() instanceof StepExhibit second
+        && first.grain() == StepExhibit.Grain.POSITION
         && first.copy().equals(second.copy())) {
       return first.changes().stream()
           .anyMatch(one -> second.changes().stream().anyMatch(other -> one.own() < other.own()));
@@ -250,7 +258,7 @@ final class Effects {
         && setting.listsCommits()
         && ofOneUnlistedCopy(setting, cause, effect)
         && cause.involves(effect)
-        && effect.exhibit() instanceof Exhibit.Row row
+        && effect.exhibit() instanceof RowExhibit row
         && row.observations().stream()
             .noneMatch(seen -> seen.position() > undone && seen.position() <= good);
   }
@@ -260,12 +268,12 @@ final class Effects {
    * Such a row's error may have been carried on before the step that was found first.
    */
   private static boolean ofAnUnlistedCopy(Setting setting, Event cause, Event effect) {
-    return cause.exhibit() instanceof Exhibit.Row
+    return cause.exhibit() instanceof RowExhibit
         ? !setting.listsCommits()
             && effect.isInherited()
             && Collections.disjoint(cause.copies(), effect.copies())
             && cause.involves(effect)
-        : effect.exhibit() instanceof Exhibit.Row && ofOneUnlistedCopy(setting, cause, effect);
+        : effect.exhibit() instanceof RowExhibit && ofOneUnlistedCopy(setting, cause, effect);
   }
 
   private static boolean reaches(Event cause, Event effect) {

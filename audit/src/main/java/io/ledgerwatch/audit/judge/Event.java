@@ -1,12 +1,14 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -65,7 +67,7 @@ record Event(
     Lending.apply(judge.setting(), all);
     SlotEffects.apply(judge.setting(), all);
     LossRule.apply(all);
-    LapseRule.apply(all);
+    MemberRollbackRule.apply(all);
     SurvivorRule.apply(all);
     Precedence.apply(all);
     List<Anomaly> causes = all.stream().map(Map.Entry::getKey).toList();
@@ -99,10 +101,10 @@ record Event(
     boolean inherited = anomaly.blame() == Anomaly.Blame.INHERITED;
     Exhibit exhibit = entry.getValue().exhibit();
     // Between copies that have diverged, one version can be two commits.
-    boolean ambiguous = exhibit instanceof Exhibit.Placement && (inherited || isSlipped(exhibit));
-    boolean mayBeWritten = anomaly.kind() == Kind.DAMAGED_ROW && exhibit instanceof Exhibit.Step;
+    boolean ambiguous = exhibit instanceof PlacementExhibit && (inherited || isSlipped(exhibit));
+    boolean mayBeWritten = anomaly.kind() == Kind.DAMAGED_ROW && exhibit instanceof StepExhibit;
     // Reads tell a wrong row from a wrong commit only by the peers, which differ for each copy.
-    boolean byReads = mayBeWritten && ((Exhibit.Step) exhibit).grain() == Exhibit.Grain.READS;
+    boolean byReads = mayBeWritten && ((StepExhibit) exhibit).grain() == StepExhibit.Grain.READS;
     return List.of(
         byReads ? Kind.WRONG_BALANCE : anomaly.kind(),
         anomaly.badAt(),
@@ -133,16 +135,16 @@ record Event(
 
   private static boolean isOfAccounts(Map.Entry<Anomaly, Filing> entry) {
     Exhibit exhibit = entry.getValue().exhibit();
-    return (exhibit instanceof Exhibit.Step
-            || exhibit instanceof Exhibit.Placement
-            || exhibit instanceof Exhibit.Row)
+    return (exhibit instanceof StepExhibit
+            || exhibit instanceof PlacementExhibit
+            || exhibit instanceof RowExhibit)
         && !entry.getKey().accounts().isEmpty();
   }
 
   /** Whether a step has no place on the members only because its copy misplaced its transfer. */
   private static boolean unplaces(Anomaly cause, Map.Entry<Anomaly, Filing> entry) {
     return cause.kind() == Kind.MISPLACED_COMMIT
-        && entry.getValue().exhibit() instanceof Exhibit.Step step
+        && entry.getValue().exhibit() instanceof StepExhibit step
         && step.position() != step.commit()
         && cause.copies().contains(step.copy())
         && !cause.transfers().isEmpty()
@@ -176,7 +178,7 @@ record Event(
   boolean isWrittenByATransfer() {
     return is(Kind.WRONG_AMOUNT)
         || is(Kind.WRONG_BALANCE)
-        || (is(Kind.DAMAGED_ROW) && exhibit() instanceof Exhibit.Step);
+        || (is(Kind.DAMAGED_ROW) && exhibit() instanceof StepExhibit);
   }
 
   /**
@@ -188,8 +190,8 @@ record Event(
         && filings.stream()
             .anyMatch(
                 filing ->
-                    filing.exhibit() instanceof Exhibit.Step step
-                        && step.grain() == Exhibit.Grain.POSITION
+                    filing.exhibit() instanceof StepExhibit step
+                        && step.grain() == StepExhibit.Grain.POSITION
                         && step.peers().stream()
                                 .filter(peer -> peer.copy().equals(setting.copies().get(0)))
                                 .mapToLong(peer -> peer.change().own())
@@ -202,19 +204,19 @@ record Event(
   boolean outlastedWrongReads() {
     return filings.stream()
         .anyMatch(
-            filing -> filing.exhibit() instanceof Exhibit.Row row && row.outlastedWrongReads());
+            filing -> filing.exhibit() instanceof RowExhibit row && row.outlastedWrongReads());
   }
 
   /** Whether only another copy tells what its row should be. */
   boolean isHeldAgainstAnotherCopy() {
-    return exhibit() instanceof Exhibit.Row row
+    return exhibit() instanceof RowExhibit row
         && row.observations().stream().limit(1).anyMatch(first -> !first.copy().equals(row.copy()));
   }
 
   /** Whether one listed commit shows it, whatever the rows were before. */
   boolean isWrongInItself() {
-    return exhibit() instanceof Exhibit.Step step
-        && step.grain() == Exhibit.Grain.POSITION
+    return exhibit() instanceof StepExhibit step
+        && step.grain() == StepExhibit.Grain.POSITION
         && !isWrittenByATransfer()
         && !is(Kind.MISSING_COMMIT)
         && !isInherited();
@@ -223,7 +225,7 @@ record Event(
   /** Whether it holds copies against each other or the log, so that it can blame the wrong side. */
   boolean comparesCopies() {
     return is(Kind.MISSING_COMMIT)
-        || !(exhibit() instanceof Exhibit.Step || exhibit() instanceof Exhibit.Row);
+        || !(exhibit() instanceof StepExhibit || exhibit() instanceof RowExhibit);
   }
 
   /**
@@ -236,10 +238,10 @@ record Event(
   }
 
   private static boolean isSlipped(Exhibit exhibit) {
-    return exhibit instanceof Exhibit.Placement placement
+    return exhibit instanceof PlacementExhibit placement
         && placement.copies().stream()
-                .filter(Exhibit.Shown::numbered)
-                .map(Exhibit.Shown::heartbeatAt)
+                .filter(PlacementExhibit.Shown::numbered)
+                .map(PlacementExhibit.Shown::heartbeatAt)
                 .distinct()
                 .count()
             > 1;
@@ -284,7 +286,7 @@ record Event(
             .filter(one -> !Collections.disjoint(wrong, one.accounts()))
             .map(TransferId::of)
             .collect(Collectors.toSet());
-    return exhibit() instanceof Exhibit.Step && !writers.isEmpty() ? writers : transfers;
+    return exhibit() instanceof StepExhibit && !writers.isEmpty() ? writers : transfers;
   }
 
   /** Whether one of its accounts is wrong in a later event. */
@@ -306,8 +308,8 @@ record Event(
         .forEach(unexplained::removeAll);
     return !unexplained.isEmpty()
         && !isInherited()
-        && exhibit() instanceof Exhibit.Step step
-        && step.grain() == Exhibit.Grain.POSITION;
+        && exhibit() instanceof StepExhibit step
+        && step.grain() == StepExhibit.Grain.POSITION;
   }
 
   /** Whether an account is off by the same amount in both, or by one that is not known. */
@@ -334,7 +336,7 @@ record Event(
 
   /** Whether its step began with a row that is wrong in another event, or left it as it was. */
   boolean met(Event other) {
-    return exhibit() instanceof Exhibit.Step step
+    return exhibit() instanceof StepExhibit step
         && other.copies.contains(step.copy())
         && other.wrongAccounts().stream()
             .filter(step.keys()::contains)

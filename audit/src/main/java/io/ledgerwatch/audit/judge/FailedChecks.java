@@ -8,7 +8,7 @@ import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Transfer;
-import io.ledgerwatch.audit.exhibit.Exhibit.Queried;
+import io.ledgerwatch.audit.exhibit.CheckExhibit;
 import io.ledgerwatch.audit.judge.Grouping.Entry;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -44,7 +44,7 @@ final class FailedChecks {
     this.filings = filings.sorted(EARLIEST).toList();
   }
 
-  static List<Anomaly> anomalies(Queried it) {
+  static List<Anomaly> anomalies(CheckExhibit it) {
     return it.answer().rows().isEmpty()
         ? List.of()
         : List.of(
@@ -84,12 +84,12 @@ final class FailedChecks {
     return new FailedChecks(judge, faults.stream().flatMap(fault -> fault.filings.stream()));
   }
 
-  private static boolean areOne(Queried one, Queried other) {
+  private static boolean areOne(CheckExhibit one, CheckExhibit other) {
     return one.check().equals(other.check())
         || (one.copy().equals(other.copy()) && overlaps(one, other.after(), other.through()));
   }
 
-  private static boolean overlaps(Queried sighting, long after, long through) {
+  private static boolean overlaps(CheckExhibit sighting, long after, long through) {
     return sighting.after() < through && after < sighting.through();
   }
 
@@ -121,9 +121,10 @@ final class FailedChecks {
 
   private Entry entry() {
     Setting setting = judge.setting();
-    Queried first = queried(filings.get(0));
+    CheckExhibit first = queried(filings.get(0));
     long after =
-        Math.min(first.through() - 1, sightings().mapToLong(Queried::after).min().orElseThrow());
+        Math.min(
+            first.through() - 1, sightings().mapToLong(CheckExhibit::after).min().orElseThrow());
     List<String> copies =
         setting.copies().stream()
             .filter(copy -> sightings().anyMatch(one -> one.copy().equals(copy)))
@@ -175,7 +176,7 @@ final class FailedChecks {
 
   /** Each check's first sighting. */
   private List<Finding.FailedCheck> checks() {
-    Map<String, Queried> first = new LinkedHashMap<>();
+    Map<String, CheckExhibit> first = new LinkedHashMap<>();
     sightings().forEach(one -> first.putIfAbsent(one.check(), one));
     return first.values().stream()
         .map(
@@ -196,15 +197,15 @@ final class FailedChecks {
     return (names.size() == 1 ? "the check " : "the checks ") + Explanation.names(names);
   }
 
-  private Stream<Queried> sightings() {
+  private Stream<CheckExhibit> sightings() {
     return filings.stream().map(FailedChecks::queried);
   }
 
   private static boolean isOfACheck(Filing filing) {
-    return filing.exhibit() instanceof Queried;
+    return filing.exhibit() instanceof CheckExhibit;
   }
 
-  private static Queried queried(Filing filing) {
-    return (Queried) filing.exhibit();
+  private static CheckExhibit queried(Filing filing) {
+    return (CheckExhibit) filing.exhibit();
   }
 }

@@ -1,8 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import java.time.Instant;
 import java.util.List;
 

@@ -1,9 +1,13 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.Retraction;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -34,11 +38,11 @@ public final class Filings {
           .thenComparing(filing -> filing.exhibit().awaitsABound())
           // A step that no member shows is placed after all that is known to precede it.
           .thenComparingLong(
-              filing -> filing.exhibit() instanceof Exhibit.Step step ? -step.position() : 0)
+              filing -> filing.exhibit() instanceof StepExhibit step ? -step.position() : 0)
           .thenComparingLong(filing -> settledAt(filing.exhibit()))
           .thenComparingLong(filing -> placedAt(filing.exhibit()))
           .thenComparingLong(
-              filing -> filing.exhibit() instanceof Exhibit.Loss loss ? -loss.after() : 0)
+              filing -> filing.exhibit() instanceof LossExhibit loss ? -loss.after() : 0)
           .thenComparing(Filing::namedAt)
           .thenComparing(Filing::toString);
 
@@ -75,7 +79,7 @@ public final class Filings {
                       Lending.secondLender(entry.getValue().exhibit()));
               if (isExtended(entry.getValue().exhibit())
                   || outvotesTheReply(entry.getValue().exhibit(), first)
-                  || entry.getValue().exhibit() instanceof Exhibit.Retraction
+                  || entry.getValue().exhibit() instanceof Retraction
                   || counts.merge(kind, 1, Integer::sum) <= MAX_OF_A_KIND
                   || isALowestRow(entry.getValue().exhibit(), bySubject.values())) {
                 kept.add(entry.getValue());
@@ -85,11 +89,11 @@ public final class Filings {
   }
 
   private static boolean isALowestRow(Exhibit exhibit, Collection<Filing> all) {
-    return exhibit instanceof Exhibit.Row row
+    return exhibit instanceof RowExhibit row
         && all.stream()
                 .filter(
                     one ->
-                        one.exhibit() instanceof Exhibit.Row other
+                        one.exhibit() instanceof RowExhibit other
                             && other.copy().equals(row.copy())
                             && other.key() < row.key())
                 .count()
@@ -102,7 +106,7 @@ public final class Filings {
    * window.
    */
   private static boolean isExtended(Exhibit exhibit) {
-    return exhibit instanceof Exhibit.Placement placement
+    return exhibit instanceof PlacementExhibit placement
         && placement.copies().stream()
             .anyMatch(
                 shown ->
@@ -117,7 +121,7 @@ public final class Filings {
    */
   private static boolean outvotesTheReply(Exhibit exhibit, Anomaly first) {
     return first.kind() == Kind.RENUMBERED
-        && exhibit instanceof Exhibit.Placement placement
+        && exhibit instanceof PlacementExhibit placement
         && placement.logged() != null
         && placement.logged().version() > 0
         && placement.logged().version() != first.badAt();
@@ -125,11 +129,11 @@ public final class Filings {
 
   /** Reads put a transfer at the end of its window, until its slot has been asked for alone. */
   private static long placedAt(Exhibit exhibit) {
-    return exhibit instanceof Exhibit.Placement placement
+    return exhibit instanceof PlacementExhibit placement
         ? placement.copies().stream()
             .flatMap(shown -> shown.receipts().stream())
             .filter(write -> write.position() == write.commit() && write.after() == null)
-            .mapToLong(Exhibit.Write::position)
+            .mapToLong(PlacementExhibit.Write::position)
             .min()
             .orElse(Long.MAX_VALUE)
         : 0;
@@ -137,7 +141,7 @@ public final class Filings {
 
   /** A loss may turn out to begin earlier, with a transfer whose place no reply gave. */
   private static long settledAt(Exhibit exhibit) {
-    return exhibit instanceof Exhibit.Loss loss
+    return exhibit instanceof LossExhibit loss
             && loss.first() != null
             && loss.first().settled()
             && loss.position() > 0
@@ -164,9 +168,9 @@ public final class Filings {
    * What that one was built on did not survive from before the loss.
    */
   private static Filing fromTheFirstFork(Filing filing, Filing other) {
-    if (filing.exhibit() instanceof Exhibit.Loss loss
+    if (filing.exhibit() instanceof LossExhibit loss
         && loss.fork() != null
-        && other.exhibit() instanceof Exhibit.Loss theirs
+        && other.exhibit() instanceof LossExhibit theirs
         && theirs.fork() != null
         && EARLIER.compare(theirs.fork().builtOn(), loss.fork().builtOn()) < 0) {
       return filing.with(loss.with(theirs.fork()).after(theirs.after()));

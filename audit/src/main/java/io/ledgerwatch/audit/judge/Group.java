@@ -1,8 +1,11 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.ReadsExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.SlotsExhibit;
+import io.ledgerwatch.audit.exhibit.StoredRowExhibit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -63,9 +66,9 @@ final class Group {
   boolean isShownApartFrom(Event later) {
     // A borrower's wrong row that a commit has mended only looks like a wrong read.
     boolean mayHaveHealed =
-        cause().exhibit() instanceof Exhibit.Row row && setting.borrowers().contains(row.copy());
+        cause().exhibit() instanceof RowExhibit row && setting.borrowers().contains(row.copy());
     return (cause().is(Kind.WRONG_READ) && !mayHaveHealed && later.outlastedWrongReads())
-        || (cause().outlastedWrongReads() && later.exhibit() instanceof Exhibit.Reads);
+        || (cause().outlastedWrongReads() && later.exhibit() instanceof ReadsExhibit);
   }
 
   void addAll(Group later) {
@@ -187,8 +190,8 @@ final class Group {
   private boolean hasUnjudgedSlots(String copy) {
     Exhibit exhibit = cause().exhibit();
     return setting.borrowers().contains(copy)
-        && (exhibit instanceof Exhibit.Slots
-            || (exhibit instanceof Exhibit.Stored row && Text.isSlot(row.key())));
+        && (exhibit instanceof SlotsExhibit
+            || (exhibit instanceof StoredRowExhibit row && Text.isSlot(row.key())));
   }
 
   private boolean accountsFor(String copy) {

@@ -1,8 +1,12 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.ListingExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
+import io.ledgerwatch.audit.exhibit.StoredRowExhibit;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +64,7 @@ public final class Lending {
     Anomaly seen = entry.getKey();
     Exhibit exhibit = entry.getValue().exhibit();
     return seen.sharesAnAccount(fault)
-        || (exhibit instanceof Exhibit.Row
+        || (exhibit instanceof RowExhibit
             ? secondLender(exhibit)
                 .filter(member -> !fault.copies().contains(member) && isSound(member, ofOthers))
                 .isEmpty()
@@ -75,9 +79,7 @@ public final class Lending {
 
   /** The member that was chosen to lend for a second reading of a borrower's row, if any. */
   static Optional<String> secondLender(Exhibit exhibit) {
-    return exhibit instanceof Exhibit.Row row
-        ? Optional.ofNullable(row.lender())
-        : Optional.empty();
+    return exhibit instanceof RowExhibit row ? Optional.ofNullable(row.lender()) : Optional.empty();
   }
 
   /** A borrower's own slots show what it lacks, if the members agree on that commit. */
@@ -87,7 +89,7 @@ public final class Lending {
       Map.Entry<Anomaly, Filing> entry,
       List<Map.Entry<Anomaly, Filing>> all) {
     return entry.getKey().kind() == Kind.MISSING_COMMIT
-        && entry.getValue().exhibit() instanceof Exhibit.Placement
+        && entry.getValue().exhibit() instanceof PlacementExhibit
         && hasAnotherMember(setting, lender, entry.getKey().examined())
         && all.stream()
             .filter(other -> other.getValue().equals(entry.getValue()))
@@ -106,7 +108,7 @@ public final class Lending {
   }
 
   /** A borrower shows a receipt before its place only if its lender never lists it. */
-  static boolean showsLenderToLack(Setting setting, Exhibit.Placement exhibit, String copy) {
+  static boolean showsLenderToLack(Setting setting, PlacementExhibit exhibit, String copy) {
     return copy.equals(setting.copies().get(0))
         && exhibit.copies().stream()
             .anyMatch(one -> setting.borrowers().contains(one.copy()) && !one.receipts().isEmpty());
@@ -117,7 +119,7 @@ public final class Lending {
    * lender's changes, and may differ between auditors. But rows that were only missing were the
    * lender's.
    */
-  static String lister(Setting setting, Exhibit.Listing listing) {
+  static String lister(Setting setting, ListingExhibit listing) {
     return setting.borrowers().contains(listing.copy()) && listing.first().isEmpty()
         ? setting.copies().get(0)
         : listing.copy();
@@ -135,11 +137,11 @@ public final class Lending {
 
   /** Whether it was worked out from a history, or from rows at a position. */
   static boolean isLent(Exhibit exhibit) {
-    return exhibit instanceof Exhibit.Step
-        || exhibit instanceof Exhibit.Placement
-        || exhibit instanceof Exhibit.Row
-        || exhibit instanceof Exhibit.Listing
-        || exhibit instanceof Exhibit.Stored;
+    return exhibit instanceof StepExhibit
+        || exhibit instanceof PlacementExhibit
+        || exhibit instanceof RowExhibit
+        || exhibit instanceof ListingExhibit
+        || exhibit instanceof StoredRowExhibit;
   }
 
   /** Copies take their snapshots at different times, so they can show one wrong row apart. */

@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
@@ -11,7 +9,11 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.DisputeExhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Slot;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -22,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class LossRule {
   private LossRule() {}
 
-  static List<Anomaly> anomalies(Exhibit.Loss loss) {
-    Exhibit.Fork fork = loss.fork();
+  static List<Anomaly> anomalies(LossExhibit loss) {
+    LossExhibit.Fork fork = loss.fork();
     boolean forked = fork != null && fork.builtOn().lacks(fork.acknowledged());
     Transfer first = loss.first();
     boolean told = first != null && first.outcome() == Outcome.COMMITTED;
@@ -35,7 +37,7 @@ final class LossRule {
     }
     boolean wentBack = forked || !keeping.isEmpty() || loss.lost().transfers() > 1;
     boolean named = told && loss.knowsItsStart();
-    Exhibit.NoReply unanswered = loss.unanswered();
+    LossExhibit.NoReply unanswered = loss.unanswered();
     boolean sure = loss.lost().exact() && !unanswered.mayComeFirst();
     // What was verified has not survived if the loss reaches below it.
     boolean reachesBelow = told && !named && loss.position() > 0 && loss.position() <= loss.after();
@@ -83,12 +85,12 @@ final class LossRule {
 
   /** The most that an entry may call right, if a commit that nobody saw may be lost as well. */
   static long keptAtLeast(Exhibit exhibit) {
-    return exhibit instanceof Exhibit.Loss loss && loss.unanswered().mayComeFirst()
+    return exhibit instanceof LossExhibit loss && loss.unanswered().mayComeFirst()
         ? loss.after()
         : Long.MAX_VALUE;
   }
 
-  private static String remark(Exhibit.NoReply unanswered) {
+  private static String remark(LossExhibit.NoReply unanswered) {
     Transfer first = unanswered.first();
     if (first != null) {
       return "It begins with %s, which had committed and was still waiting for its reply."
@@ -101,7 +103,7 @@ final class LossRule {
             : "";
   }
 
-  static List<Anomaly> anomalies(Exhibit.Disputed exhibit) {
+  static List<Anomaly> anomalies(DisputeExhibit exhibit) {
     Transfer told = exhibit.dispute().told();
     Transfer settled = exhibit.dispute().settled();
     if (told.outcome() == Outcome.UNKNOWN
@@ -140,7 +142,7 @@ final class LossRule {
     List<Exhibit> exhibits = all.stream().map(entry -> entry.getValue().exhibit()).toList();
     all.replaceAll(
         entry ->
-            entry.getValue().exhibit() instanceof Exhibit.Loss
+            entry.getValue().exhibit() instanceof LossExhibit
                     && entry.getKey().kind() == Kind.MISSING_COMMIT
                     && exhibits.stream().anyMatch(other -> hadIt(other, entry.getKey()))
                 ? Map.entry(entry.getKey().as(Kind.LOST_HISTORY), entry.getValue())
@@ -148,14 +150,14 @@ final class LossRule {
   }
 
   /** The copies whose slots did not have a loss's first transfer, be they behind or not. */
-  static List<String> readWithoutTheFirst(Exhibit.Loss loss) {
+  static List<String> readWithoutTheFirst(LossExhibit loss) {
     return Stream.ofNullable(loss.first())
         .flatMap(first -> copies(loss.slots(), slot -> !holds(slot, first)).stream())
         .toList();
   }
 
   private static boolean hadIt(Exhibit exhibit, Anomaly loss) {
-    return exhibit instanceof Exhibit.Placement placement
+    return exhibit instanceof PlacementExhibit placement
         && placement.id().equals(TransferId.of(loss.transfers().get(0)))
         && placement.copies().stream()
             .anyMatch(shown -> !shown.receipts().isEmpty() && loss.copies().contains(shown.copy()));

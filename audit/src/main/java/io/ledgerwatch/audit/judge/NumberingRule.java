@@ -1,8 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.exhibit.NumberingExhibit;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +12,7 @@ import java.util.TreeMap;
 final class NumberingRule {
   private NumberingRule() {}
 
-  static List<Anomaly> anomalies(Setting setting, Exhibit.Numbering exhibit) {
+  static List<Anomaly> anomalies(Setting setting, NumberingExhibit exhibit) {
     Map<String, Long> positions = exhibit.positions();
     List<String> examined =
         setting.copies().stream()

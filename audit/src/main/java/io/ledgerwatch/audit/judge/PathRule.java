@@ -1,13 +1,12 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Snapshots.Mismatch;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.exhibit.PathsExhibit;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -16,7 +15,7 @@ import java.util.Objects;
 final class PathRule {
   private PathRule() {}
 
-  static List<Anomaly> anomalies(Exhibit.Paths paths) {
+  static List<Anomaly> anomalies(PathsExhibit paths) {
     List<Mismatch> rows =
         paths.rows().stream().filter(row -> !Objects.equals(row.indexed(), row.stored())).toList();
     if (rows.isEmpty()) {

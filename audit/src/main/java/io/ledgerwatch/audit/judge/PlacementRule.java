@@ -8,9 +8,9 @@ import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Placement;
-import io.ledgerwatch.audit.exhibit.Exhibit.Shown;
-import io.ledgerwatch.audit.exhibit.Exhibit.Write;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit.Shown;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit.Write;
 import io.ledgerwatch.audit.workload.Workload;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,11 +30,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class PlacementRule {
   private final Setting setting;
-  private final Placement exhibit;
+  private final PlacementExhibit exhibit;
   private final Transfer transfer;
   private final List<Anomaly> anomalies = new ArrayList<>();
 
-  PlacementRule(Setting setting, Workload workload, Placement exhibit) {
+  PlacementRule(Setting setting, Workload workload, PlacementExhibit exhibit) {
     this.setting = setting;
     this.exhibit = exhibit;
     TransferId id = exhibit.id();

@@ -1,9 +1,11 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.exhibit.BranchExhibit;
+import io.ledgerwatch.audit.exhibit.CopyStateMismatch;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,12 +46,12 @@ final class Precedence {
         offChain.stream().map(Map.Entry::getKey).filter(Precedence::isSplit).toList();
     List<Anomaly> rowsOnly =
         offChain.stream()
-            .filter(entry -> RemainsRule.local(entry.getValue().exhibit()) == null)
+            .filter(entry -> CopyStateRule.local(entry.getValue().exhibit()) == null)
             .map(Map.Entry::getKey)
             .filter(anomaly -> !isBlamed(anomaly, onChain.stream().map(Map.Entry::getKey).toList()))
             .toList();
     for (Map.Entry<Anomaly, Filing> entry : offChain) {
-      if (entry.getValue().exhibit() instanceof Exhibit.Remains remains) {
+      if (entry.getValue().exhibit() instanceof CopyStateMismatch remains) {
         rank(remains, entry, onChain, rowsOnly, all);
       } else if (onChain.stream().noneMatch(other -> precedes(other, entry.getKey(), branches))) {
         all.removeIf(other -> other.getValue().exhibit().showsALoss());
@@ -64,7 +66,7 @@ final class Precedence {
         all.stream().filter(entry -> entry.getValue().exhibit().showsALoss()).toList();
     all.replaceAll(
         entry ->
-            RemainsRule.local(entry.getValue().exhibit()) == null
+            CopyStateRule.local(entry.getValue().exhibit()) == null
                 ? entry
                 : losses.stream()
                     .map(Map.Entry::getKey)
@@ -72,17 +74,18 @@ final class Precedence {
                     .min(Grouping.EARLIEST.thenComparing(Anomaly::toString))
                     .map(
                         loss ->
-                            Map.entry(RemainsRule.split(entry.getKey(), loss), entry.getValue()))
+                            Map.entry(CopyStateRule.split(entry.getKey(), loss), entry.getValue()))
                     .orElse(entry));
     if (all.stream()
         .anyMatch(
             entry ->
-                isSplit(entry.getKey()) && entry.getValue().exhibit() instanceof Exhibit.Remains)) {
+                isSplit(entry.getKey())
+                    && entry.getValue().exhibit() instanceof CopyStateMismatch)) {
       all.removeAll(losses);
       // A commit that has a label says more than one that is only known to be in no history.
       all.removeIf(
           entry ->
-              entry.getValue().exhibit() instanceof Exhibit.Branch branch
+              entry.getValue().exhibit() instanceof BranchExhibit branch
                   && branch.unlisted() != null);
     }
   }
@@ -99,14 +102,14 @@ final class Precedence {
     Anomaly undone = entry.getKey();
     return undone.kind() == Kind.UNDONE_COMMIT
         && undone.copies().stream().allMatch(loss::mayBeOn)
-        && entry.getValue().exhibit() instanceof Exhibit.Row row
+        && entry.getValue().exhibit() instanceof RowExhibit row
         && row.observations().stream()
-            .mapToLong(Exhibit.Observation::position)
+            .mapToLong(RowExhibit.Observation::position)
             .noneMatch(at -> at > undone.badAt() && at <= loss.goodThrough());
   }
 
   private static void rank(
-      Exhibit.Remains remains,
+      CopyStateMismatch remains,
       Map.Entry<Anomaly, Filing> entry,
       List<Map.Entry<Anomaly, Filing>> onChain,
       List<Anomaly> rowsOnly,
@@ -183,7 +186,7 @@ final class Precedence {
   }
 
   private static boolean isBranch(Map.Entry<Anomaly, Filing> entry, boolean outvoted) {
-    return entry.getValue().exhibit() instanceof Exhibit.Branch branch
+    return entry.getValue().exhibit() instanceof BranchExhibit branch
         && BranchRule.isOutvoted(branch) == outvoted;
   }
 
@@ -192,10 +195,10 @@ final class Precedence {
   }
 
   private static boolean isWeighed(Exhibit exhibit) {
-    return exhibit instanceof Exhibit.Remains remains && remains.weighing() != null;
+    return exhibit instanceof CopyStateMismatch remains && remains.weighing() != null;
   }
 
   private static boolean isOffChain(Exhibit exhibit) {
-    return exhibit instanceof Exhibit.Remains || exhibit instanceof Exhibit.Branch;
+    return exhibit instanceof CopyStateMismatch || exhibit instanceof BranchExhibit;
   }
 }

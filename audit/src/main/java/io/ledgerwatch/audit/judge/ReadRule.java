@@ -1,11 +1,17 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.ListingExhibit;
+import io.ledgerwatch.audit.exhibit.NumberingExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.ReadsExhibit;
+import io.ledgerwatch.audit.exhibit.Retraction;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadRule {
   private ReadRule() {}
 
-  static List<Anomaly> anomalies(Exhibit.Reads exhibit) {
+  static List<Anomaly> anomalies(ReadsExhibit exhibit) {
     WrongReads reads = exhibit.reads();
     if (!reads.holds()) {
       return List.of();
@@ -50,7 +56,7 @@ final class ReadRule {
                 : ""));
   }
 
-  static List<Anomaly> anomalies(Exhibit.Retraction exhibit) {
+  static List<Anomaly> anomalies(Retraction exhibit) {
     String remark =
         "A read lacked the transfer %s, %s."
             .formatted(
@@ -82,15 +88,15 @@ final class ReadRule {
     retracted(filings).forEach(read -> misreading.add(read.copy()));
     filings.stream()
         .map(Filing::exhibit)
-        .filter(LapseRule::isAWrongRead)
+        .filter(MemberRollbackRule::isAWrongRead)
         .flatMap(lapse -> lapse.restsOn().stream())
         .forEach(read -> misreading.add(read.copy()));
     // Those have only wide bounds, so they yield to wrong reads that have a place.
     return (exhibit, anomaly) ->
-        (exhibit instanceof Exhibit.Retraction || LapseRule.isAWrongRead(exhibit))
+        (exhibit instanceof Retraction || MemberRollbackRule.isAWrongRead(exhibit))
             ? placed.containsAll(anomaly.copies())
-            : exhibit instanceof Exhibit.Step step
-                ? step.grain() == Exhibit.Grain.READS && misreading.contains(step.copy())
+            : exhibit instanceof StepExhibit step
+                ? step.grain() == StepExhibit.Grain.READS && misreading.contains(step.copy())
                 : restsOnHistory(exhibit, anomaly)
                     && !setting.listsCommits()
                     && !anomaly.copies().isEmpty()
@@ -100,30 +106,30 @@ final class ReadRule {
   static List<Exhibit.Lack> retracted(List<Filing> filings) {
     return filings.stream()
         .map(Filing::exhibit)
-        .filter(Exhibit.Retraction.class::isInstance)
-        .map(one -> ((Exhibit.Retraction) one).read())
+        .filter(Retraction.class::isInstance)
+        .map(one -> ((Retraction) one).read())
         .toList();
   }
 
   private static boolean restsOnHistory(Exhibit exhibit, Anomaly anomaly) {
-    return exhibit instanceof Exhibit.Row row
+    return exhibit instanceof RowExhibit row
         ? anomaly.isDamageAtRest() && !row.outlastedWrongReads()
-        : exhibit instanceof Exhibit.Placement || exhibit instanceof Exhibit.Numbering;
+        : exhibit instanceof PlacementExhibit || exhibit instanceof NumberingExhibit;
   }
 
   /**
    * Whether one exhibit shows that a copy took back the list of changes on which an anomaly rests.
    */
   static boolean takesBack(Exhibit second, Exhibit exhibit, Anomaly anomaly) {
-    if (!(second instanceof Exhibit.Listing listing)
+    if (!(second instanceof ListingExhibit listing)
         || !anomaly.copies().equals(List.of(listing.copy()))) {
       return false;
     }
-    if (exhibit instanceof Exhibit.Row row) {
+    if (exhibit instanceof RowExhibit row) {
       return Stream.concat(listing.first().stream(), listing.second().stream())
           .anyMatch(change -> change.key() == row.key());
     }
-    return (exhibit instanceof Exhibit.Step || exhibit instanceof Exhibit.Placement)
+    return (exhibit instanceof StepExhibit || exhibit instanceof PlacementExhibit)
         && anomaly.badAt() > listing.after()
         && anomaly.badAt() <= listing.through();
   }
@@ -139,7 +145,7 @@ final class ReadRule {
   private static Stream<WrongReads> wrongReads(Stream<Filing> filings) {
     return filings.flatMap(
         filing ->
-            filing.exhibit() instanceof Exhibit.Reads exhibit
+            filing.exhibit() instanceof ReadsExhibit exhibit
                 ? Stream.of(exhibit.reads())
                 : Stream.empty());
   }

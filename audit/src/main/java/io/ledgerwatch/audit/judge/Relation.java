@@ -1,8 +1,10 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -18,7 +20,7 @@ enum Relation {
       // A copy that was gone before it could be read again gave the same value only once.
       boolean sameValue =
           later.is(Kind.WRONG_READ)
-              && later.exhibit() instanceof Exhibit.Row
+              && later.exhibit() instanceof RowExhibit
               && group.cause().hasValueOf(later);
       return group.cause().isDamageAtRest()
           && (later.isDamageAtRest() || sameValue)
@@ -56,7 +58,7 @@ enum Relation {
   ACKNOWLEDGED_ALONE(Reach.CARRIED) {
     @Override
     boolean holds(Group group, Event later) {
-      return later.exhibit() instanceof Exhibit.Loss loss
+      return later.exhibit() instanceof LossExhibit loss
           && loss.fork() == null
           && group.cause().is(Kind.MISSING_COMMIT)
           && !later.cleared().isEmpty()
@@ -91,7 +93,7 @@ enum Relation {
           cause.is(Kind.MISSING_LEG)
               && later.is(Kind.MISPLACED_LEG)
               && cause.copies().equals(later.copies())
-              && later.exhibit() instanceof Exhibit.Step step
+              && later.exhibit() instanceof StepExhibit step
               && step.changes().stream()
                   .map(Exhibit.Change::key)
                   .filter(later.wrongAccounts()::contains)
@@ -162,7 +164,7 @@ enum Relation {
       boolean shownBySlots =
           group.setting.listsCommits()
               && later.is(Kind.MISSING_COMMIT)
-              && group.cause().exhibit() instanceof Exhibit.Row;
+              && group.cause().exhibit() instanceof RowExhibit;
       return !later.is(Kind.LOST_HISTORY)
           && !shownBySlots
           && Effects.ofOneUnlistedCopy(group.setting, group.cause(), later);
@@ -296,7 +298,7 @@ enum Relation {
   }
 
   private static boolean holdsSeveralTransfers(Event event) {
-    return event.exhibit() instanceof Exhibit.Step step
+    return event.exhibit() instanceof StepExhibit step
         && step.changes().stream().filter(change -> Text.isSlot(change.key())).count() > 1;
   }
 

@@ -1,13 +1,13 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
-import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
-import io.ledgerwatch.audit.exhibit.Exhibit.Row;
-import io.ledgerwatch.audit.exhibit.Exhibit.Source;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.ListingExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Observation;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Source;
 import io.ledgerwatch.audit.workload.Bank;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class RowRule {
   private RowRule() {}
 
-  static List<Anomaly> anomalies(Setting setting, Row row) {
+  static List<Anomaly> anomalies(Setting setting, RowExhibit row) {
     List<Observation> all = row.observations();
     if (all.get(0).source() == Source.OPENING) {
       return opening(setting.bank(), row, all.get(0));
@@ -41,7 +41,7 @@ final class RowRule {
   }
 
   private static Optional<Anomaly> firstAnomaly(
-      Row row, boolean borrowed, Predicate<Source> judged) {
+      RowExhibit row, boolean borrowed, Predicate<Source> judged) {
     List<Observation> all = row.observations();
     int right = 0;
     for (int i = 1; i < all.size(); i++) {
@@ -55,7 +55,7 @@ final class RowRule {
     return Optional.empty();
   }
 
-  static List<Anomaly> anomalies(Setting setting, Exhibit.Listing listing) {
+  static List<Anomaly> anomalies(Setting setting, ListingExhibit listing) {
     if (Set.copyOf(listing.first()).equals(Set.copyOf(listing.second()))) {
       return List.of();
     }
@@ -77,7 +77,7 @@ final class RowRule {
             remark));
   }
 
-  private static List<Anomaly> opening(Bank bank, Row row, Observation read) {
+  private static List<Anomaly> opening(Bank bank, RowExhibit row, Observation read) {
     String right = bank.has(row.key()) ? Long.toString(bank.openingBalance(row.key())) : null;
     if (Objects.equals(read.value(), right)) {
       return List.of();
@@ -86,7 +86,7 @@ final class RowRule {
     return List.of(wrong(lasts ? Kind.BAD_OPENING : Kind.WRONG_READ, row, right, 0, read));
   }
 
-  private static Anomaly anomaly(Row row, boolean borrowed, int rightAt, int wrongAt) {
+  private static Anomaly anomaly(RowExhibit row, boolean borrowed, int rightAt, int wrongAt) {
     List<Observation> all = row.observations();
     Set<Source> confirming = confirming(all, wrongAt);
     if (confirming.contains(Source.BEFORE) || confirming.contains(Source.RECOVERED_READ)) {
@@ -111,7 +111,7 @@ final class RowRule {
         remark);
   }
 
-  private static Anomaly stored(Row row, boolean borrowed, int rightAt, int wrongAt) {
+  private static Anomaly stored(RowExhibit row, boolean borrowed, int rightAt, int wrongAt) {
     List<Observation> all = row.observations();
     Observation right = all.get(rightAt);
     Observation wrong = all.get(wrongAt);
@@ -149,13 +149,13 @@ final class RowRule {
   }
 
   private static Anomaly wrong(
-      Kind kind, Row row, @Nullable String right, long after, Observation wrong) {
+      Kind kind, RowExhibit row, @Nullable String right, long after, Observation wrong) {
     return Anomaly.between(
         kind, row.copy(), after, wrong.position(), accounts(row, right, wrong), "");
   }
 
   private static List<Finding.Account> accounts(
-      Row row, @Nullable String right, Observation wrong) {
+      RowExhibit row, @Nullable String right, Observation wrong) {
     Map<String, @Nullable String> actual = new LinkedHashMap<>();
     actual.put(row.copy(), wrong.value());
     long balance = Text.balance(right);

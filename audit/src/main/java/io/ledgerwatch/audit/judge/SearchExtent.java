@@ -1,8 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -102,7 +101,7 @@ public record SearchExtent(
    * The copies that went back, and whose balances have not been read since. A store that went back
    * to before the opening has none to speak of.
    */
-  public List<String> unweighed(Setting setting, Exhibit.Loss loss) {
+  public List<String> unweighed(Setting setting, LossExhibit loss) {
     Map<String, Long> done = weighed;
     if (done == null || (loss.fork() != null && loss.fork().builtOn().floor() == 0)) {
       return List.of();

@@ -1,9 +1,8 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.exhibit.ShardLossExhibit;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -12,8 +11,8 @@ import java.util.stream.Collectors;
 final class ShardRule {
   private ShardRule() {}
 
-  static List<Anomaly> anomalies(Setting setting, Exhibit.ShardLoss loss) {
-    Exhibit.Remnant first = loss.first();
+  static List<Anomaly> anomalies(Setting setting, ShardLossExhibit loss) {
+    ShardLossExhibit.Remnant first = loss.first();
     if (first.isWhole(setting.slots())) {
       return List.of();
     }
@@ -44,7 +43,7 @@ final class ShardRule {
   /** Whatever reaches past the start of such a loss may be its effect, and says less. */
   static void apply(List<Map.Entry<Anomaly, Filing>> all) {
     for (Map.Entry<Anomaly, Filing> loss : List.copyOf(all)) {
-      if (loss.getValue().exhibit() instanceof Exhibit.ShardLoss) {
+      if (loss.getValue().exhibit() instanceof ShardLossExhibit) {
         all.removeIf(other -> other.getKey().badAt() > loss.getKey().goodThrough());
         all.add(loss);
       }

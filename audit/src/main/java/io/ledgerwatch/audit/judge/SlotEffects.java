@@ -1,12 +1,17 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.SlotsExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
+import io.ledgerwatch.audit.exhibit.StoredRowExhibit;
 import io.ledgerwatch.audit.workload.Operation;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +43,7 @@ final class SlotEffects {
                             || showsOldReceipts(setting, cause, entry)
                             || updatesAnAbsentSlot(setting, cause, entry)));
     for (Map.Entry<Anomaly, Filing> entry : given) {
-      if (entry.getValue().exhibit() instanceof Exhibit.Loss loss
+      if (entry.getValue().exhibit() instanceof LossExhibit loss
           && loss.fork() == null
           && loss.first() != null) {
         given.stream()
@@ -53,22 +58,22 @@ final class SlotEffects {
   /** Transfers that seem lost were in the balances when their receipts were seen to be gone. */
   private static boolean lostOnlyReceipts(
       Setting setting, List<Exhibit> exhibits, Map.Entry<Anomaly, Filing> entry) {
-    return entry.getValue().exhibit() instanceof Exhibit.Loss loss
+    return entry.getValue().exhibit() instanceof LossExhibit loss
         && loss.fork() == null
         && entry.getKey().copies().stream()
             .filter(copy -> !setting.downstream().contains(copy))
             .allMatch(
                 copy -> exhibits.stream().anyMatch(one -> damagedBy(one, copy) >= loss.position()))
         && exhibits.stream()
-            .anyMatch(one -> one instanceof Exhibit.Stored || one instanceof Exhibit.Slots);
+            .anyMatch(one -> one instanceof StoredRowExhibit || one instanceof SlotsExhibit);
   }
 
   /** The position by which an exhibit shows a copy's slots to be damaged; -1 if it does not. */
   private static long damagedBy(Exhibit exhibit, String copy) {
-    if (exhibit instanceof Exhibit.Slots slots && slots.copy().equals(copy)) {
+    if (exhibit instanceof SlotsExhibit slots && slots.copy().equals(copy)) {
       return slots.through();
     }
-    return exhibit instanceof Exhibit.Stored row
+    return exhibit instanceof StoredRowExhibit row
             && row.copy().equals(copy)
             && row.lasted()
             && Text.isSlot(row.key())
@@ -86,7 +91,7 @@ final class SlotEffects {
       List<Map.Entry<Anomaly, Filing>> all,
       Map.Entry<Anomaly, Filing> cause,
       Map.Entry<Anomaly, Filing> effect) {
-    if (!(effect.getValue().exhibit() instanceof Exhibit.Row row)
+    if (!(effect.getValue().exhibit() instanceof RowExhibit row)
         || !setting.borrowers().contains(row.copy())
         || !isSkippedBy(setting, row.copy(), cause.getKey())) {
       return false;
@@ -112,7 +117,7 @@ final class SlotEffects {
    */
   private static boolean updatesAnAbsentSlot(
       Setting setting, Map.Entry<Anomaly, Filing> cause, Map.Entry<Anomaly, Filing> effect) {
-    if (!(cause.getValue().exhibit() instanceof Exhibit.Placement skipped)
+    if (!(cause.getValue().exhibit() instanceof PlacementExhibit skipped)
         || cause.getKey().kind() != Kind.MISSING_COMMIT
         || !cause.getKey().copies().equals(effect.getKey().copies())) {
       return false;
@@ -123,17 +128,17 @@ final class SlotEffects {
                 && id.sequence() > skipped.id().sequence()
                 && skipped.copies().stream()
                     .flatMap(shown -> shown.receipts().stream())
-                    .map(Exhibit.Write::slot)
+                    .map(PlacementExhibit.Write::slot)
                     .anyMatch(
                         slot ->
                             slot.before() == null
                                 && setting.slots() > 0
                                 && !setting.isAstray(slot.key(), id.sequence()));
     Exhibit exhibit = effect.getValue().exhibit();
-    if (exhibit instanceof Exhibit.Placement later) {
+    if (exhibit instanceof PlacementExhibit later) {
       return effect.getKey().kind() == Kind.MISSING_COMMIT && isLaterInItsSlot.test(later.id());
     }
-    return exhibit instanceof Exhibit.Step step
+    return exhibit instanceof StepExhibit step
         && step.logged().stream()
             .filter(one -> isLaterInItsSlot.test(TransferId.of(one)))
             .anyMatch(
@@ -149,21 +154,21 @@ final class SlotEffects {
   private static boolean showsOldReceipts(
       Setting setting, Map.Entry<Anomaly, Filing> cause, Map.Entry<Anomaly, Filing> effect) {
     return !setting.listsCommits()
-        && cause.getValue().exhibit() instanceof Exhibit.Step step
+        && cause.getValue().exhibit() instanceof StepExhibit step
         && cause.getKey().kind() == Kind.MALFORMED_ROW
         && step.keys().stream().anyMatch(Text::isSlot)
         && cause.getKey().badAt() <= effect.getKey().badAt()
         && effect.getKey().kind() == Kind.MISSING_COMMIT
-        && effect.getValue().exhibit() instanceof Exhibit.Placement placement
+        && effect.getValue().exhibit() instanceof PlacementExhibit placement
         && placement.copies().stream()
             .allMatch(shown -> shown.receipts().isEmpty() || shown.copy().equals(step.copy()));
   }
 
   /** Whether a commit applied every leg of the first transfer that the slots lack. */
-  private static boolean movedItsMoney(Map.Entry<Anomaly, Filing> entry, Exhibit.Loss loss) {
+  private static boolean movedItsMoney(Map.Entry<Anomaly, Filing> entry, LossExhibit loss) {
     Transfer first = Objects.requireNonNull(loss.first());
     Anomaly anomaly = entry.getKey();
-    if (entry.getValue().exhibit() instanceof Exhibit.Placement placement) {
+    if (entry.getValue().exhibit() instanceof PlacementExhibit placement) {
       return anomaly.kind() == Kind.MISPLACED_LEG && placement.id().equals(TransferId.of(first));
     }
     return (loss.position() == 0 || loss.position() == anomaly.badAt())
@@ -179,7 +184,7 @@ final class SlotEffects {
   /** The legs of a step that moved money with no receipt, by account. */
   private static Optional<Map<Long, Long>> bareLegs(Map.Entry<Anomaly, Filing> entry) {
     Anomaly anomaly = entry.getKey();
-    if (!(entry.getValue().exhibit() instanceof Exhibit.Step step)
+    if (!(entry.getValue().exhibit() instanceof StepExhibit step)
         || (anomaly.kind() != Kind.STRAY_WRITE && anomaly.kind() != Kind.MISSING_LEG)
         || anomaly.accounts().size() > Operation.MOST_LEGS) {
       return Optional.empty();
@@ -206,7 +211,7 @@ final class SlotEffects {
   private static void restate(
       List<Map.Entry<Anomaly, Filing>> all,
       Map.Entry<Anomaly, Filing> lossEntry,
-      Exhibit.Loss loss,
+      LossExhibit loss,
       Anomaly cause) {
     Kind kind = cause.kind() == Kind.STRAY_WRITE ? Kind.MISSING_LEG : cause.kind();
     List<Transfer> first = List.of(Objects.requireNonNull(loss.first()));

@@ -1,8 +1,12 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.exhibit.BranchExhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -24,7 +28,7 @@ final class StandIns {
     Anomaly anomaly = event.anomaly();
     Long commit = anomaly.commit();
     if (commit == null
-        && event.exhibit() instanceof Exhibit.Row row
+        && event.exhibit() instanceof RowExhibit row
         && row.readBy() != null
         && !isDatedByHistory(row, anomaly.badAt())) {
       // A snapshot that was rolled back shows damage that came after its position.
@@ -41,13 +45,13 @@ final class StandIns {
           : anomaly;
     }
     // The audit has verified that commit, and no heartbeat is gone. Its money may still be there.
-    if (event.exhibit() instanceof Exhibit.Loss loss
+    if (event.exhibit() instanceof LossExhibit loss
         && loss.fork() == null
         && commit <= loss.after()
         && !extent.unweighed(setting, loss).isEmpty()) {
       return bounded(anomaly, 0, anomaly.badAt(), anomaly.remark());
     }
-    List<Exhibit.Write> writes =
+    List<PlacementExhibit.Write> writes =
         event.filings().stream()
             .flatMap(filing -> shown(filing.exhibit()))
             .flatMap(shown -> shown.receipts().stream())
@@ -92,23 +96,23 @@ final class StandIns {
 
   /** Whether it is known only to follow some position. */
   private static boolean hasNoPlace(Exhibit exhibit) {
-    return exhibit instanceof Exhibit.Step step
-        ? step.grain() == Exhibit.Grain.READS && step.position() != step.commit()
-        : exhibit instanceof Exhibit.Branch branch && branch.unlisted() == null;
+    return exhibit instanceof StepExhibit step
+        ? step.grain() == StepExhibit.Grain.READS && step.position() != step.commit()
+        : exhibit instanceof BranchExhibit branch && branch.unlisted() == null;
   }
 
-  private static boolean isDatedByHistory(Exhibit.Row row, long position) {
+  private static boolean isDatedByHistory(RowExhibit row, long position) {
     return row.observations().stream()
         .filter(one -> one.position() == position)
         .allMatch(
             one ->
                 one.exact()
-                    && one.source() != Exhibit.Source.READ
-                    && one.source() != Exhibit.Source.LATER_READ);
+                    && one.source() != RowExhibit.Source.READ
+                    && one.source() != RowExhibit.Source.LATER_READ);
   }
 
-  private static Stream<Exhibit.Shown> shown(Exhibit exhibit) {
-    return exhibit instanceof Exhibit.Placement placement
+  private static Stream<PlacementExhibit.Shown> shown(Exhibit exhibit) {
+    return exhibit instanceof PlacementExhibit placement
         ? placement.copies().stream()
         : Stream.empty();
   }

@@ -8,9 +8,9 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Grain;
-import io.ledgerwatch.audit.exhibit.Exhibit.Peer;
-import io.ledgerwatch.audit.exhibit.Exhibit.Step;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit.Grain;
+import io.ledgerwatch.audit.exhibit.StepExhibit.Peer;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.audit.workload.Terms;
 import java.util.ArrayList;
@@ -51,7 +51,7 @@ final class StepRule {
     }
   }
 
-  static List<Anomaly> anomalies(Bank bank, Step step) {
+  static List<Anomaly> anomalies(Bank bank, StepExhibit step) {
     List<Change> lost = lostReceipt(step);
     List<Long> lostKeys = lost.stream().map(Change::key).toList();
     List<Transfer> transfers = transfers(step, lost);
@@ -177,7 +177,7 @@ final class StepRule {
   }
 
   /** Whether other copies have a fence or a heartbeat here, and this one has nothing. */
-  private static boolean isSkipped(Step step, Net net) {
+  private static boolean isSkipped(StepExhibit step, Net net) {
     return step.changes().isEmpty()
         && step.peers().stream()
             .map(Peer::change)
@@ -226,7 +226,7 @@ final class StepRule {
             .allMatch(net -> repeated.contains(net.key) || terms.collectsFees(net.key));
   }
 
-  private static List<Change> held(Step step, long key) {
+  private static List<Change> held(StepExhibit step, long key) {
     return Stream.ofNullable(step.held())
         .flatMap(List::stream)
         .filter(row -> row.key() == key)
@@ -234,7 +234,7 @@ final class StepRule {
   }
 
   /** Whether the copy did not answer for a row that it may have had no need to write. */
-  private static boolean isUnread(Step step, Net net) {
+  private static boolean isUnread(StepExhibit step, Net net) {
     return step.held() != null && net.held.isEmpty() && step.writtenOnlyByPeers().contains(net.key);
   }
 
@@ -254,7 +254,7 @@ final class StepRule {
     return Text.balance(other.after()) - Text.balance(other.before()) == net.receipted;
   }
 
-  private static Finding.Account account(Step step, Net net, List<Peer> shown) {
+  private static Finding.Account account(StepExhibit step, Net net, List<Peer> shown) {
     // Worked out from reads, a sound copy's change may be that of a whole window.
     List<Peer> peers =
         shown.stream()
@@ -273,7 +273,7 @@ final class StepRule {
   }
 
   /** What another copy wrote to a slot with this commit, where this one wrote nothing. */
-  private static List<Change> lostReceipt(Step step) {
+  private static List<Change> lostReceipt(StepExhibit step) {
     List<Long> written = step.changes().stream().map(Change::key).toList();
     return step.peers().stream()
         .map(Peer::change)
@@ -284,7 +284,7 @@ final class StepRule {
         .toList();
   }
 
-  private static List<Transfer> transfers(Step step, List<Change> lost) {
+  private static List<Transfer> transfers(StepExhibit step, List<Change> lost) {
     Map<TransferId, Transfer> logged = new HashMap<>();
     step.logged().forEach(record -> logged.put(TransferId.of(record), record));
     List<Transfer> transfers = new ArrayList<>();
@@ -299,7 +299,7 @@ final class StepRule {
     return transfers;
   }
 
-  private static String remark(Step step) {
+  private static String remark(StepExhibit step) {
     if (step.position() != step.commit() && step.grain() != Grain.WINDOW) {
       return "No member's history has a version for that commit, so the number is %s's own."
           .formatted(step.copy());

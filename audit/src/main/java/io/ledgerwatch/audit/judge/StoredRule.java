@@ -1,10 +1,10 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.exhibit.SlotsExhibit;
+import io.ledgerwatch.audit.exhibit.StoredRowExhibit;
 import io.ledgerwatch.audit.workload.Workload;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +22,7 @@ public final class StoredRule {
     return Text.isSlot(key) && value != null && !workload.allow(key, Text.receipt(key, value));
   }
 
-  static List<Anomaly> anomalies(Exhibit.Slots slots) {
+  static List<Anomaly> anomalies(SlotsExhibit slots) {
     return slots.fingerprint() == slots.expected()
         ? List.of()
         : List.of(
@@ -35,7 +35,7 @@ public final class StoredRule {
                 "Its receipts are not those that the commits left, and no copy or record is left that shows which. Those rows hold no money."));
   }
 
-  static List<Anomaly> anomalies(Workload workload, Exhibit.Stored row) {
+  static List<Anomaly> anomalies(Workload workload, StoredRowExhibit row) {
     String remark;
     if (row.witness() != null && !Objects.equals(row.held(), row.witnessed())) {
       String witness = row.witness().equals(row.copy()) ? "its own history" : row.witness();

@@ -1,10 +1,9 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.exhibit.SumExhibit;
 import io.ledgerwatch.audit.workload.Bank;
 import java.util.Comparator;
 import java.util.List;
@@ -20,7 +19,7 @@ import java.util.stream.Stream;
 final class SumRule {
   private SumRule() {}
 
-  static List<Anomaly> anomalies(Bank bank, Exhibit.Sum sum) {
+  static List<Anomaly> anomalies(Bank bank, SumExhibit sum) {
     if (sum.isOf(bank)) {
       return List.of();
     }
@@ -62,13 +61,13 @@ final class SumRule {
   }
 
   /** Transfers carry a wrong balance to every copy, so the copies of a cause rule nothing out. */
-  private static boolean mayExplain(Finding cause, Exhibit.Sum sum) {
+  private static boolean mayExplain(Finding cause, SumExhibit sum) {
     return cause.goodThrough() < sum.through();
   }
 
   private static Finding finding(Setting setting, List<Filing> filings) {
     Filing filing = filings.get(0);
-    Exhibit.Sum first = sum(filing);
+    SumExhibit first = sum(filing);
     List<String> copies =
         setting.copies().stream()
             .filter(copy -> filings.stream().anyMatch(one -> copy.equals(sum(one).copy())))
@@ -105,10 +104,10 @@ final class SumRule {
   }
 
   private static boolean isSum(Filing filing) {
-    return filing.exhibit() instanceof Exhibit.Sum;
+    return filing.exhibit() instanceof SumExhibit;
   }
 
-  private static Exhibit.Sum sum(Filing filing) {
-    return (Exhibit.Sum) filing.exhibit();
+  private static SumExhibit sum(Filing filing) {
+    return (SumExhibit) filing.exhibit();
   }
 }

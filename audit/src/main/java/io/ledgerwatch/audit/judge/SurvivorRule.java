@@ -1,10 +1,13 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.exhibit.BranchExhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
+import io.ledgerwatch.audit.exhibit.SurvivorExhibit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +25,7 @@ final class SurvivorRule {
   private SurvivorRule() {}
 
   /** One with no bounds, which {@link #apply} gives those of the loss. */
-  static List<Anomaly> anomalies(Exhibit.Survivor survivor) {
+  static List<Anomaly> anomalies(SurvivorExhibit survivor) {
     return survivor.weight() == survivor.expected()
         ? List.of()
         : List.of(
@@ -32,7 +35,7 @@ final class SurvivorRule {
                 0,
                 Finding.UNBOUNDED,
                 survivor.balances().stream()
-                    .map(row -> RemainsRule.account(survivor.copy(), row))
+                    .map(row -> CopyStateRule.account(survivor.copy(), row))
                     .toList(),
                 REMARK));
   }
@@ -40,7 +43,7 @@ final class SurvivorRule {
   /** Rewrites a list of anomalies with their filings. Its order makes no difference. */
   static void apply(List<Map.Entry<Anomaly, Filing>> all) {
     List<Map.Entry<Anomaly, Filing>> survivors =
-        all.stream().filter(one -> one.getValue().exhibit() instanceof Exhibit.Survivor).toList();
+        all.stream().filter(one -> one.getValue().exhibit() instanceof SurvivorExhibit).toList();
     all.removeAll(survivors);
     for (Map.Entry<Anomaly, Filing> entry : List.copyOf(all)) {
       Anomaly loss = entry.getKey();
@@ -63,9 +66,9 @@ final class SurvivorRule {
   private static boolean mayExplainThem(Map.Entry<Anomaly, Filing> entry, Anomaly loss) {
     Anomaly other = entry.getKey();
     Exhibit exhibit = entry.getValue().exhibit();
-    return exhibit instanceof Exhibit.Step step
-        ? step.grain() == Exhibit.Grain.POSITION
-        : exhibit instanceof Exhibit.Branch
+    return exhibit instanceof StepExhibit step
+        ? step.grain() == StepExhibit.Grain.POSITION
+        : exhibit instanceof BranchExhibit
             || (other.badAt() <= loss.goodThrough()
                 && other.kind() != Kind.UNDONE_COMMIT
                 && other.kind() != Kind.WRONG_READ);
@@ -75,7 +78,7 @@ final class SurvivorRule {
   private static boolean comesOfSkips(Anomaly survivor, List<Map.Entry<Anomaly, Filing>> all) {
     List<Long> skipped =
         all.stream()
-            .filter(one -> one.getValue().exhibit() instanceof Exhibit.Placement)
+            .filter(one -> one.getValue().exhibit() instanceof PlacementExhibit)
             .flatMap(one -> one.getKey().accounts().stream())
             .map(Finding.Account::account)
             .toList();
@@ -87,8 +90,7 @@ final class SurvivorRule {
       Anomaly loss, List<Map.Entry<Anomaly, Filing>> torn, Anomaly seen) {
     Transfer first =
         torn.stream()
-            .flatMap(
-                one -> Stream.ofNullable(((Exhibit.Survivor) one.getValue().exhibit()).first()))
+            .flatMap(one -> Stream.ofNullable(((SurvivorExhibit) one.getValue().exhibit()).first()))
             .filter(one -> one.version() < loss.badAt())
             .min(Comparator.comparingLong(Transfer::version).thenComparing(Transfer::id))
             .orElse(null);

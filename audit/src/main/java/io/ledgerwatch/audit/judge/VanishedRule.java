@@ -1,10 +1,10 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.VanishedExhibit;
 import java.util.List;
 import java.util.Map;
 
@@ -12,7 +12,7 @@ import java.util.Map;
 final class VanishedRule {
   private VanishedRule() {}
 
-  static List<Anomaly> anomalies(Exhibit.Vanished gone) {
+  static List<Anomaly> anomalies(VanishedExhibit gone) {
     Transfer first = gone.first();
     if (first.outcome() != Outcome.COMMITTED
         || gone.reached() > first.sequence()
@@ -45,12 +45,12 @@ final class VanishedRule {
   static void apply(List<Map.Entry<Anomaly, Filing>> all) {
     List<Anomaly> skips =
         all.stream()
-            .filter(entry -> entry.getValue().exhibit() instanceof Exhibit.Placement)
+            .filter(entry -> entry.getValue().exhibit() instanceof PlacementExhibit)
             .map(Map.Entry::getKey)
             .toList();
     all.removeIf(
         entry ->
-            entry.getValue().exhibit() instanceof Exhibit.Vanished gone
+            entry.getValue().exhibit() instanceof VanishedExhibit gone
                 && skips.stream()
                     .anyMatch(skip -> skip.mayBeOn(gone.copy()) && skip.badAt() <= gone.through()));
   }

@@ -1,11 +1,16 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.exhibit.DisputeExhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.ReadsExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,7 +51,7 @@ final class Writeup {
     // Once snapshots have ruled out damage, copies can differ only by the order of their commits.
     OptionalLong damagedAfter =
         group.stream()
-            .filter(event -> event.exhibit() instanceof Exhibit.Row && cause.involves(event))
+            .filter(event -> event.exhibit() instanceof RowExhibit && cause.involves(event))
             .mapToLong(event -> event.anomaly().goodThrough())
             .filter(after -> after < anomaly.goodThrough())
             .min();
@@ -111,7 +116,7 @@ final class Writeup {
             && reach >= anomaly.badAt()
             && setting.listsCommits(),
         // A reply with no version may have come at any time.
-        commit == null && cause.exhibit() instanceof Exhibit.Disputed
+        commit == null && cause.exhibit() instanceof DisputeExhibit
             ? 0
             : Math.min(Math.min(beforeASwap, knownRight), LossRule.keptAtLeast(cause.exhibit())),
         unbounded ? Finding.UNBOUNDED : anomaly.badAt(),
@@ -139,7 +144,7 @@ final class Writeup {
                 Comparator.comparingLong(Finding.Lost::transfers)
                     .thenComparing(Finding.Lost::exact))
             .orElse(null),
-        RemainsRule.label(cause.filings()));
+        CopyStateRule.label(cause.filings()));
   }
 
   /**
@@ -147,7 +152,7 @@ final class Writeup {
    * before, unless it has been examined since.
    */
   private static long checkedBeforeARead(Group entry, List<String> copies) {
-    return entry.cause().exhibit() instanceof Exhibit.Reads
+    return entry.cause().exhibit() instanceof ReadsExhibit
         ? copies.stream()
             .mapToLong(copy -> entry.coverage.examined().getOrDefault(copy, Long.MAX_VALUE))
             .reduce(Long.MAX_VALUE, Math::min)
@@ -193,19 +198,19 @@ final class Writeup {
         exhibits.stream()
             .anyMatch(
                 one ->
-                    one instanceof Exhibit.Placement placement
+                    one instanceof PlacementExhibit placement
                         && placement.copies().stream()
                             .anyMatch(shown -> shown.copy().equals(copy)));
     return (unexamined || (hasIt && !spoke))
         && exhibits.stream()
-            .anyMatch(one -> one instanceof Exhibit.Step || one instanceof Exhibit.Placement);
+            .anyMatch(one -> one instanceof StepExhibit || one instanceof PlacementExhibit);
   }
 
   private static boolean mayBeTorn(Group entry, Event event) {
     return event.filings().stream()
         .anyMatch(
             one ->
-                one.exhibit() instanceof Exhibit.Loss loss
+                one.exhibit() instanceof LossExhibit loss
                     && !entry.coverage.unweighed(entry.setting, loss).isEmpty());
   }
 

@@ -2,11 +2,13 @@ package io.ledgerwatch.audit.offchain;
 
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.LostAmounts;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.copy.Present;
+import io.ledgerwatch.audit.exhibit.BranchExhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -39,7 +41,7 @@ public record BranchSearch(
     Map<String, Present> present,
     @Nullable String followed,
     Map<String, HistoryTail> beats,
-    Exhibit.@Nullable Fork fork,
+    LossExhibit.@Nullable Fork fork,
     Map<Long, Long> doubted) {
 
   /** What the leader knows of the order in which things happened. */
@@ -101,7 +103,7 @@ public record BranchSearch(
    * @param earlier its newest position when it was first seen apart from the others. That counts
    *     only if it had the same write then: others that lag by a moment lack another one each time
    */
-  public Exhibit.Branch exhibit(
+  public BranchExhibit exhibit(
       String copy, HistoryTail tail, Optional<Long> earlier, Timeline timeline) {
     Present own = snapshot(copy);
     Map<TransferId, Long> positions = tail.receipts();
@@ -117,11 +119,11 @@ public record BranchSearch(
     Optional<Exhibit.Change> bookkeeping =
         tail.afterItsHeartbeats(doubted.keySet(), shared)
             .filter(any -> first.isEmpty() && beat.isEmpty());
-    Stream<Exhibit.Side> answered =
+    Stream<BranchExhibit.Side> answered =
         present.entrySet().stream()
             .map(
                 other ->
-                    new Exhibit.Side(
+                    new BranchExhibit.Side(
                         other.getKey(),
                         other.getValue().heartbeat(),
                         beat.flatMap(one -> rival(other.getKey(), one.getValue())).orElse(null),
@@ -132,7 +134,7 @@ public record BranchSearch(
     Heartbeat theirs =
         beat.flatMap(one -> followed == null ? Optional.empty() : rival(followed, one.getValue()))
             .orElse(null);
-    Stream<Exhibit.Side> seen =
+    Stream<BranchExhibit.Side> seen =
         timeline.lastShown().entrySet().stream()
             .filter(other -> !present.containsKey(other.getKey()))
             .filter(
@@ -140,8 +142,10 @@ public record BranchSearch(
                     fork == null
                         ? own.heartbeat().lacks(other.getValue())
                         : onlyOthersHave(copy, other.getValue()))
-            .map(other -> new Exhibit.Side(other.getKey(), other.getValue(), theirs, false, false));
-    List<Exhibit.Side> sides = Stream.concat(answered, seen).toList();
+            .map(
+                other ->
+                    new BranchExhibit.Side(other.getKey(), other.getValue(), theirs, false, false));
+    List<BranchExhibit.Side> sides = Stream.concat(answered, seen).toList();
     Heartbeat parted = beat.map(Map.Entry::getValue).orElse(own.heartbeat());
     Optional<Heartbeat> missed =
         beat.flatMap(one -> timeline.missedBy(one.getValue()))
@@ -166,7 +170,7 @@ public record BranchSearch(
             .or(() -> beat.map(Map.Entry::getKey))
             .or(() -> bookkeeping.map(Exhibit.Change::own))
             .orElse(0L);
-    return new Exhibit.Branch(
+    return new BranchExhibit(
         copy,
         members,
         timeline.lastShared(parted),
@@ -307,7 +311,7 @@ public record BranchSearch(
   }
 
   private Stream<Unverified.Logged> acknowledged() {
-    return log.all().filter(one -> one.state() == Ledger.Outcomes.ACKNOWLEDGED);
+    return log.all().filter(one -> one.state() == IntentLogReader.Outcomes.ACKNOWLEDGED);
   }
 
   /** Where neither answer has most members, the side that the heartbeats follow stands for them. */

@@ -7,8 +7,10 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
-import io.ledgerwatch.audit.judge.Anomaly;
+import io.ledgerwatch.audit.exhibit.CopyStateMismatch;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
+import io.ledgerwatch.audit.judge.Anomaly;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.search.RowSearch;
@@ -62,8 +64,8 @@ public record HistoryTail(List<Exhibit.Change> changes) {
    * @param position gives the members' position for one of the copy's own
    * @param wrong the accounts that do not follow from the copy's slots now
    */
-  public List<Exhibit.Step> wrongSteps(
-      Judge judge, String copy, LongUnaryOperator position, List<Exhibit.Balance> wrong) {
+  public List<StepExhibit> wrongSteps(
+      Judge judge, String copy, LongUnaryOperator position, List<CopyStateMismatch.Balance> wrong) {
     return changes.stream()
         .collect(Collectors.groupingBy(Exhibit.Change::own, TreeMap::new, Collectors.toList()))
         .entrySet()
@@ -75,7 +77,7 @@ public record HistoryTail(List<Exhibit.Change> changes) {
         .toList();
   }
 
-  private static boolean stands(Anomaly anomaly, List<Exhibit.Balance> wrong) {
+  private static boolean stands(Anomaly anomaly, List<CopyStateMismatch.Balance> wrong) {
     boolean lacksALeg = anomaly.kind() == Kind.MISSING_LEG && !anomaly.transfers().isEmpty();
     return lacksALeg
         ? anomaly.accounts().stream()
@@ -155,14 +157,14 @@ public record HistoryTail(List<Exhibit.Change> changes) {
     return written;
   }
 
-  private static Exhibit.Step step(String copy, long position, long own, List<Exhibit.Change> all) {
+  private static StepExhibit step(String copy, long position, long own, List<Exhibit.Change> all) {
     List<Long> keys = all.stream().flatMap(HistoryTail::concerned).distinct().toList();
-    return new Exhibit.Step(
-        copy, Exhibit.Grain.POSITION, position, own, keys, all, List.of(), List.of());
+    return new StepExhibit(
+        copy, StepExhibit.Grain.POSITION, position, own, keys, all, List.of(), List.of());
   }
 
   /** A large commit is shown by its first wrong rows, with all that bears on them. */
-  private static Exhibit.Step shortened(Judge judge, Exhibit.Step step) {
+  private static StepExhibit shortened(Judge judge, StepExhibit step) {
     List<Long> keys =
         Stream.concat(
                 judge.anomalies(step).get(0).accounts().stream().map(Finding.Account::account),
@@ -177,7 +179,7 @@ public record HistoryTail(List<Exhibit.Change> changes) {
             .toList();
     List<Exhibit.Change> bearing =
         step.changes().stream().filter(one -> concerned(one).anyMatch(keys::contains)).toList();
-    return new Exhibit.Step(
+    return new StepExhibit(
         step.copy(),
         step.grain(),
         step.position(),

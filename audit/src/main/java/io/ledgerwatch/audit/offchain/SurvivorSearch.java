@@ -9,9 +9,10 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Weights;
 import io.ledgerwatch.audit.copy.Present;
+import io.ledgerwatch.audit.exhibit.CopyStateMismatch;
+import io.ledgerwatch.audit.exhibit.SurvivorExhibit;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.join.RecentReceipts;
-import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.audit.workload.Workload;
@@ -48,15 +49,15 @@ public record SurvivorSearch(
    * @param past the latest receipts, the last first
    * @param lostAt the first position whose receipts are known to be gone
    */
-  public Exhibit.Survivor exhibit(
+  public SurvivorExhibit exhibit(
       String name, Optional<Capture> rows, List<RecentReceipts.Place> past, long lostAt) {
-    List<Exhibit.Balance> wrong =
-        new RemainsSearch(bank, log, copy)
+    List<CopyStateMismatch.Balance> wrong =
+        new CopyStateSearch(bank, log, copy)
             .wrongBalances(
                 rows.filter(any -> undone.areListed()),
                 Stream.concat(kept(), undone.reversals()),
                 Integer.MAX_VALUE);
-    return new Exhibit.Survivor(
+    return new SurvivorExhibit(
         name,
         expectedWeight(),
         weight,
@@ -65,8 +66,8 @@ public record SurvivorSearch(
   }
 
   /** The same, where the copy's accounts are too many to hold. */
-  public Exhibit.Survivor exhibit(String name) {
-    return new Exhibit.Survivor(name, expectedWeight(), weight, List.of(), null);
+  public SurvivorExhibit exhibit(String name) {
+    return new SurvivorExhibit(name, expectedWeight(), weight, List.of(), null);
   }
 
   /** From the verified snapshot to what the slots hold. */
@@ -86,9 +87,9 @@ public record SurvivorSearch(
    * add up to nothing, so an earlier one can be gone too. Empty unless that explains every account.
    */
   private Optional<Transfer> firstWithoutALeg(
-      List<Exhibit.Balance> wrong, List<RecentReceipts.Place> past, long lostAt) {
+      List<CopyStateMismatch.Balance> wrong, List<RecentReceipts.Place> past, long lostAt) {
     Map<Long, Long> errors = new HashMap<>();
-    for (Exhibit.Balance row : wrong) {
+    for (CopyStateMismatch.Balance row : wrong) {
       if (row.was() == null || Text.balance(row.is()) == Decimal.MALFORMED) {
         return Optional.empty();
       }

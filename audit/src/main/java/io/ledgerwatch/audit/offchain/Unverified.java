@@ -2,7 +2,7 @@ package io.ledgerwatch.audit.offchain;
 
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Dispute;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
@@ -29,13 +29,13 @@ import java.util.stream.Stream;
  * slots tell which of them it holds, so this needs neither history nor heartbeats.
  */
 public final class Unverified {
-  /** One transfer, and its state as {@link Ledger.Outcomes} gives it. */
+  /** One transfer, and its state as {@link IntentLogReader.Outcomes} gives it. */
   record Logged(TransferId id, byte state, long position) {}
 
   private final Workload workload;
   private final int slots;
   private final Join.State verified;
-  private final Ledger.Page page;
+  private final IntentLogReader.Page page;
   private final Set<TransferId> toldLate;
   private final List<Logged> passed;
 
@@ -43,7 +43,7 @@ public final class Unverified {
       Workload workload,
       int slots,
       Join.State verified,
-      Ledger.Page page,
+      IntentLogReader.Page page,
       Set<TransferId> toldLate,
       List<Logged> passed) {
     this.passed = passed;
@@ -58,9 +58,10 @@ public final class Unverified {
    * Asks the log, which must be done after the copies were read. Empty if it cannot list them all.
    */
   public static CompletableFuture<Optional<Unverified>> ask(
-      Ledger ledger, Bank bank, int slots, Join.State verified) {
+      IntentLogReader ledger, Bank bank, int slots, Join.State verified) {
     Map<Long, Long> from = floors(verified);
-    Predicate<Ledger.Outcomes> trimmed = one -> one.first() > from.getOrDefault(one.stream(), 0L);
+    Predicate<IntentLogReader.Outcomes> trimmed =
+        one -> one.first() > from.getOrDefault(one.stream(), 0L);
     return ledger
         .outcomes(from)
         .thenApply(
@@ -103,7 +104,7 @@ public final class Unverified {
             .filter(slot -> slot.getValue() > 0)
             .map(slot -> new TransferId(Streams.ofSlotKey(slot.getKey()), slot.getValue() - 1))
             .filter(id -> id.sequence() < floors.getOrDefault(id.stream(), 0L))
-            .map(id -> new Logged(id, Ledger.Outcomes.ABORTED, 0))
+            .map(id -> new Logged(id, IntentLogReader.Outcomes.ABORTED, 0))
             .toList();
     return new Unverified(workload, slots, verified, page, toldLate, kept);
   }
@@ -124,32 +125,35 @@ public final class Unverified {
         .map(
             one ->
                 toldLate.contains(one.id)
-                    ? new Logged(one.id, Ledger.Outcomes.ACKNOWLEDGED, one.position)
+                    ? new Logged(one.id, IntentLogReader.Outcomes.ACKNOWLEDGED, one.position)
                     : one);
   }
 
   /** Whether a copy has a transfer. Of one that is not committed, only its own receipt says so. */
   boolean isIn(Present copy, Logged one) {
     long beyond = copy.reached(one.id, slots) - one.id.sequence();
-    return Ledger.Outcomes.isAborted(one.state) ? beyond == 1 : beyond > 0;
+    return IntentLogReader.Outcomes.isAborted(one.state) ? beyond == 1 : beyond > 0;
   }
 
   /** False if the log is too far behind: a slot has moved on, and its outcome is open. */
   public boolean canTell(Present copy) {
     return all()
-        .filter(one -> one.state == Ledger.Outcomes.OPEN)
+        .filter(one -> one.state == IntentLogReader.Outcomes.OPEN)
         .noneMatch(one -> copy.reached(one.id, slots) > one.id.sequence() + 1);
   }
 
   /** Those that had no reply, and were settled as aborted. */
   public Stream<TransferId> fenced() {
-    return all().filter(one -> one.state == Ledger.Outcomes.FENCED).map(Logged::id);
+    return all().filter(one -> one.state == IntentLogReader.Outcomes.FENCED).map(Logged::id);
   }
 
   /** How many committed transfers a copy lacks. */
   public long lackedBy(Present copy) {
     return all()
-        .filter(one -> one.state != Ledger.Outcomes.OPEN && !Ledger.Outcomes.isAborted(one.state))
+        .filter(
+            one ->
+                one.state != IntentLogReader.Outcomes.OPEN
+                    && !IntentLogReader.Outcomes.isAborted(one.state))
         .filter(one -> !isIn(copy, one))
         .count();
   }
@@ -184,14 +188,18 @@ public final class Unverified {
   Transfer transfer(Logged one) {
     Receipt intent = workload.draw(one.id.stream(), one.id.sequence());
     Outcome outcome =
-        one.state == Ledger.Outcomes.OPEN
+        one.state == IntentLogReader.Outcomes.OPEN
             ? Outcome.UNKNOWN
-            : Ledger.Outcomes.isAborted(one.state) ? Outcome.ABORTED : Outcome.COMMITTED;
+            : IntentLogReader.Outcomes.isAborted(one.state) ? Outcome.ABORTED : Outcome.COMMITTED;
     return Transfer.of(
-        one.id.stream(), intent, outcome, one.position, Ledger.Outcomes.isSettled(one.state));
+        one.id.stream(),
+        intent,
+        outcome,
+        one.position,
+        IntentLogReader.Outcomes.isSettled(one.state));
   }
 
-  private Stream<Logged> of(Ledger.Outcomes stream) {
+  private Stream<Logged> of(IntentLogReader.Outcomes stream) {
     Join.Floor floor = verified.streams().get(stream.stream());
     long first = floor == null ? 0 : floor.sequence();
     BitSet shown = floor == null ? new BitSet() : BitSet.valueOf(floor.shown());

@@ -3,10 +3,10 @@ package io.ledgerwatch.audit.search;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
-import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
-import io.ledgerwatch.audit.exhibit.Exhibit.Source;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Observation;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Source;
 import io.ledgerwatch.audit.judge.Filings;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.Text;
@@ -62,7 +62,7 @@ public final class RowSearch {
    * What is known of the wrong rows of a range: at most so many with the earliest anomalies, and
    * then {@linkplain Filings#LOWEST_ROWS those with the lowest keys}.
    */
-  public static List<Exhibit.Row> wrongRows(
+  public static List<RowExhibit> wrongRows(
       Judge judge, Scale scale, Base base, Capture history, Capture snapshot, long own, int most) {
     Map<Long, String> was = values(base.rows);
     Map<Long, String> is = values(snapshot);
@@ -73,13 +73,13 @@ public final class RowSearch {
     Set<Long> keys = new TreeSet<>(was.keySet());
     keys.addAll(is.keySet());
     keys.addAll(changes.keySet());
-    List<Map.Entry<Long, Exhibit.Row>> wrong = new ArrayList<>();
+    List<Map.Entry<Long, RowExhibit>> wrong = new ArrayList<>();
     for (long key : keys) {
       List<Observation> seen = new ArrayList<>();
       seen.add(new Observation(Source.CHECKED, base.copy, base.position, true, was.get(key)));
       seen.addAll(scale.observe(changes.getOrDefault(key, List.of())));
       seen.add(scale.observe(Source.READ, own, is.get(key)));
-      Exhibit.Row row = new Exhibit.Row(scale.copy, key, shortened(judge, scale.copy, seen));
+      RowExhibit row = new RowExhibit(scale.copy, key, shortened(judge, scale.copy, seen));
       judge
           .anomalies(row)
           .forEach(
@@ -102,8 +102,8 @@ public final class RowSearch {
    * back shows damage that came after its position. So if the row is wrong after those changes too,
    * they tell of the anomaly, and the earlier reads do not.
    */
-  public static Exhibit.Row extend(
-      Judge judge, Exhibit.Row row, List<Observation> changes, Observation read) {
+  public static RowExhibit extend(
+      Judge judge, RowExhibit row, List<Observation> changes, Observation read) {
     if (changes.isEmpty()) {
       return row.with(List.of(read));
     }
@@ -112,7 +112,7 @@ public final class RowSearch {
     seen.addAll(changes);
     seen.add(
         new Observation(Source.READ, read.copy(), read.position(), read.exact(), read.value()));
-    Exhibit.Row later = new Exhibit.Row(row.copy(), row.key(), shortened(judge, row.copy(), seen));
+    RowExhibit later = new RowExhibit(row.copy(), row.key(), shortened(judge, row.copy(), seen));
     return judge.anomalies(later).isEmpty() ? row.with(changes.subList(0, 2)) : later;
   }
 
@@ -137,7 +137,7 @@ public final class RowSearch {
   }
 
   /** The first rows of a piece of the opening snapshot that lack their opening balances. */
-  public static List<Exhibit.Row> wrongAtOpening(
+  public static List<RowExhibit> wrongAtOpening(
       Judge judge, Scale scale, Piece piece, Capture snapshot, int most) {
     Map<Long, String> is = values(snapshot);
     long end = judge.setting().bank().endIn(piece.range());
@@ -146,7 +146,7 @@ public final class RowSearch {
             is.keySet().stream().filter(key -> key >= end))
         .map(
             key ->
-                new Exhibit.Row(
+                new RowExhibit(
                     scale.copy,
                     key,
                     List.of(scale.observe(Source.OPENING, piece.through(), is.get(key)))))

@@ -6,8 +6,8 @@ import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.ShardLossExhibit;
 import io.ledgerwatch.audit.join.RecentReceipts;
-import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.audit.workload.Workload;
@@ -22,7 +22,7 @@ import java.util.TreeMap;
  */
 public final class ShardSearch {
   private final int slots;
-  private final NavigableMap<Long, Exhibit.Remnant> commits = new TreeMap<>();
+  private final NavigableMap<Long, ShardLossExhibit.Remnant> commits = new TreeMap<>();
 
   /** Takes what every shard still has of a stretch, and the transfers that were seen there. */
   public ShardSearch(Bank bank, int slots, List<Changes> applied, List<RecentReceipts.Place> seen) {
@@ -46,7 +46,7 @@ public final class ShardSearch {
   }
 
   /** In the order of their versions. */
-  public List<Exhibit.Remnant> damaged() {
+  public List<ShardLossExhibit.Remnant> damaged() {
     return commits.values().stream().filter(commit -> !commit.isWhole(slots)).toList();
   }
 
@@ -57,8 +57,9 @@ public final class ShardSearch {
     }
   }
 
-  private Exhibit.Remnant at(long version) {
+  private ShardLossExhibit.Remnant at(long version) {
     return commits.computeIfAbsent(
-        version, any -> new Exhibit.Remnant(version, new ArrayList<>(), new ArrayList<>()));
+        version,
+        any -> new ShardLossExhibit.Remnant(version, new ArrayList<>(), new ArrayList<>()));
   }
 }

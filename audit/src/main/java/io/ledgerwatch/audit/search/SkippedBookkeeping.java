@@ -1,7 +1,7 @@
 package io.ledgerwatch.audit.search;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.search.WindowSearch.Side;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -15,14 +15,14 @@ final class SkippedBookkeeping {
   private SkippedBookkeeping() {}
 
   /** A step with no changes for each, on the copies that promise the members' positions. */
-  static List<Exhibit.Step> in(List<Side> sides, int most) {
+  static List<StepExhibit> in(List<Side> sides, int most) {
     Map<String, Map<Change, Long>> byCopy = new LinkedHashMap<>();
     sides.stream()
         .filter(side -> side.numbered() && side.only().isEmpty())
         .forEach(side -> byCopy.put(side.copy(), side.history().bookkeeping()));
     // A copy that went on without the last heartbeat may have the others' later writes before it.
     List<String> witnesses = sides.stream().filter(Side::showsTheEnd).map(Side::copy).toList();
-    List<Exhibit.Step> steps = new ArrayList<>();
+    List<StepExhibit> steps = new ArrayList<>();
     byCopy.forEach(
         (copy, own) ->
             byCopy.entrySet().stream()
@@ -35,20 +35,21 @@ final class SkippedBookkeeping {
     return steps;
   }
 
-  private static Exhibit.Step step(
+  private static StepExhibit step(
       String copy, Change write, Map<String, Map<Change, Long>> byCopy) {
-    List<Exhibit.Peer> peers = new ArrayList<>();
+    List<StepExhibit.Peer> peers = new ArrayList<>();
     byCopy.forEach(
         (other, its) -> {
           Long own = its.get(write);
           if (own != null) {
-            peers.add(new Exhibit.Peer(other, new Change(own, write.key(), null, write.after())));
+            peers.add(
+                new StepExhibit.Peer(other, new Change(own, write.key(), null, write.after())));
           }
         });
     long position = peers.get(0).change().own();
-    return new Exhibit.Step(
+    return new StepExhibit(
         copy,
-        Exhibit.Grain.POSITION,
+        StepExhibit.Grain.POSITION,
         position,
         position,
         List.of(write.key()),

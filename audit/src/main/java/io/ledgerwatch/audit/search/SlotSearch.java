@@ -3,8 +3,8 @@ package io.ledgerwatch.audit.search;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.SlotTallier;
-import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.StoredRowExhibit;
 import io.ledgerwatch.audit.judge.StoredRule;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.workload.Workload;
@@ -36,8 +36,8 @@ public record SlotSearch(Workload workload, Collection<String> members) {
       @Nullable String held,
       @Nullable String witness,
       @Nullable String witnessed) {
-    public Exhibit.Stored stored(long after, long through, boolean lasted) {
-      return new Exhibit.Stored(copy, key, held, lasted, witness, witnessed, after, through);
+    public StoredRowExhibit stored(long after, long through, boolean lasted) {
+      return new StoredRowExhibit(copy, key, held, lasted, witness, witnessed, after, through);
     }
   }
 

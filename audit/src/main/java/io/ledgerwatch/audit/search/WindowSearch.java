@@ -7,8 +7,10 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Grain;
-import io.ledgerwatch.audit.exhibit.Exhibit.Peer;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit.Grain;
+import io.ledgerwatch.audit.exhibit.StepExhibit.Peer;
 import io.ledgerwatch.audit.workload.Bank;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -175,9 +177,9 @@ public final class WindowSearch {
    * Adds this window's receipts to an exhibit of an earlier one. A copy that seemed to lack the
    * transfer may only have it on the other side of a heartbeat.
    */
-  public Exhibit.Placement extend(Exhibit.Placement earlier) {
-    List<Exhibit.Shown> here = exhibit(earlier.id(), earlier.logged()).copies();
-    return new Exhibit.Placement(
+  public PlacementExhibit extend(PlacementExhibit earlier) {
+    List<PlacementExhibit.Shown> here = exhibit(earlier.id(), earlier.logged()).copies();
+    return new PlacementExhibit(
         earlier.id(),
         earlier.logged(),
         earlier.copies().stream()
@@ -302,7 +304,7 @@ public final class WindowSearch {
         : step.changes.stream().map(step.side.history::id).filter(Objects::nonNull).toList();
   }
 
-  private Exhibit.Step exhibit(
+  private StepExhibit exhibit(
       Step step, Map<TransferId, Transfer> logged, CapturedHistory members) {
     Side side = step.side;
     List<TransferId> ids = ids(step);
@@ -324,7 +326,7 @@ public final class WindowSearch {
     boolean placeless =
         side.borrowed && ids.isEmpty() && isHeartbeat(side, step.own) && !isLent(step);
     long position = placeless ? 0 : position(step, ids, members);
-    return new Exhibit.Step(
+    return new StepExhibit(
         side.copy,
         placeless ? Grain.WINDOW : side.grain,
         position == 0 ? preceding(step, placeless, members) : position,
@@ -440,11 +442,11 @@ public final class WindowSearch {
     return !rows(side, own, List.of(Heartbeat.KEY)).isEmpty();
   }
 
-  private Exhibit.Placement exhibit(TransferId id, @Nullable Transfer logged) {
-    List<Exhibit.Shown> shown = new ArrayList<>();
+  private PlacementExhibit exhibit(TransferId id, @Nullable Transfer logged) {
+    List<PlacementExhibit.Shown> shown = new ArrayList<>();
     boolean mayBeLater = mayFollowTheWindow(id);
     for (Side side : sides.stream().filter(one -> one.speaksOf(id, sides)).toList()) {
-      List<Exhibit.Write> writes = new ArrayList<>();
+      List<PlacementExhibit.Write> writes = new ArrayList<>();
       List<Change> rows = new ArrayList<>();
       for (int i : side.history.writes(id)) {
         long own = side.history.own(i);
@@ -458,7 +460,7 @@ public final class WindowSearch {
           position = Math.min(position, logged.version());
         }
         writes.add(
-            new Exhibit.Write(
+            new PlacementExhibit.Write(
                 position == 0 ? after + 1 : position,
                 position == 0 ? own : position,
                 side.history.change(i)));
@@ -466,9 +468,9 @@ public final class WindowSearch {
         rows = rows(side, own, receipt.accounts());
       }
       long heartbeatAt = (mayBeLater && !writes.isEmpty()) ? 0 : side.heartbeatAt;
-      shown.add(new Exhibit.Shown(side.copy, side.numbered, heartbeatAt, writes, rows));
+      shown.add(new PlacementExhibit.Shown(side.copy, side.numbered, heartbeatAt, writes, rows));
     }
-    return new Exhibit.Placement(id, logged, shown);
+    return new PlacementExhibit(id, logged, shown);
   }
 
   /**

@@ -1,11 +1,5 @@
 package io.ledgerwatch.audit.borrowed;
 
-import io.ledgerwatch.audit.copy.Copies;
-import io.ledgerwatch.audit.copy.Copy;
-import io.ledgerwatch.audit.copy.Model;
-import io.ledgerwatch.audit.copy.Source;
-import io.ledgerwatch.audit.copy.WantedRows;
-
 import static io.ledgerwatch.audit.copy.Model.COPY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +9,11 @@ import io.ledgerwatch.api.CopyKind.History;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.copy.Copies;
+import io.ledgerwatch.audit.copy.Copy;
+import io.ledgerwatch.audit.copy.Model;
+import io.ledgerwatch.audit.copy.Source;
+import io.ledgerwatch.audit.copy.WantedRows;
 import io.ledgerwatch.audit.workload.Workload;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

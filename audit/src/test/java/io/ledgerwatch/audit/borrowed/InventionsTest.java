@@ -1,10 +1,5 @@
 package io.ledgerwatch.audit.borrowed;
 
-import io.ledgerwatch.audit.copy.BlindSpots;
-import io.ledgerwatch.audit.copy.Model;
-import io.ledgerwatch.audit.copy.Notebook;
-import io.ledgerwatch.audit.copy.Source;
-
 import static io.ledgerwatch.audit.borrowed.BorrowedHistoryTest.departures;
 import static io.ledgerwatch.audit.borrowed.BorrowedHistoryTest.follow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +12,10 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.copy.BlindSpots;
+import io.ledgerwatch.audit.copy.Model;
+import io.ledgerwatch.audit.copy.Notebook;
+import io.ledgerwatch.audit.copy.Source;
 import io.ledgerwatch.audit.workload.Workload;
 import java.util.Comparator;
 import java.util.List;

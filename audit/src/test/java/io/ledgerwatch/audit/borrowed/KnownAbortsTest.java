@@ -1,10 +1,9 @@
 package io.ledgerwatch.audit.borrowed;
 
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Streams;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
@@ -19,19 +18,19 @@ class KnownAbortsTest {
   @Test
   void onePageOfOutcomesServesManyWindowsAndOnlyItsFirmAbortsAreLeftOut() {
     byte[] states = new byte[4000];
-    Arrays.fill(states, Ledger.Outcomes.ABORTED);
-    states[7] = Ledger.Outcomes.ACKNOWLEDGED;
-    Ledger.Outcomes stream =
-        new Ledger.Outcomes(STREAM, 2, 3998, false, states, new long[4000], new int[4000]);
+    Arrays.fill(states, IntentLogReader.Outcomes.ABORTED);
+    states[7] = IntentLogReader.Outcomes.ACKNOWLEDGED;
+    IntentLogReader.Outcomes stream =
+        new IntentLogReader.Outcomes(STREAM, 2, 3998, false, states, new long[4000], new int[4000]);
     AtomicInteger pages = new AtomicInteger();
-    Ledger log =
-        (Ledger)
+    IntentLogReader log =
+        (IntentLogReader)
             Proxy.newProxyInstance(
-                Ledger.class.getClassLoader(),
-                new Class<?>[] {Ledger.class},
+                IntentLogReader.class.getClassLoader(),
+                new Class<?>[] {IntentLogReader.class},
                 (self, outcomes, from) -> {
                   pages.incrementAndGet();
-                  return completedFuture(new Ledger.Page(true, List.of(stream)));
+                  return completedFuture(new IntentLogReader.Page(true, List.of(stream)));
                 });
     KnownAborts aborts = new KnownAborts(log);
 

@@ -1,10 +1,5 @@
 package io.ledgerwatch.audit.borrowed;
 
-import io.ledgerwatch.audit.copy.Copies;
-import io.ledgerwatch.audit.copy.Model;
-import io.ledgerwatch.audit.copy.Source;
-import io.ledgerwatch.audit.copy.Waits;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CopyKind;
@@ -13,6 +8,10 @@ import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.audit.copy.Copies;
+import io.ledgerwatch.audit.copy.Model;
+import io.ledgerwatch.audit.copy.Source;
+import io.ledgerwatch.audit.copy.Waits;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -1,15 +1,14 @@
 package io.ledgerwatch.audit.borrowed;
 
-import io.ledgerwatch.audit.copy.BlindSpots;
-import io.ledgerwatch.audit.copy.Model;
-import io.ledgerwatch.audit.copy.Source;
-
 import static io.ledgerwatch.audit.borrowed.BorrowedHistoryTest.departures;
 import static io.ledgerwatch.audit.borrowed.BorrowedHistoryTest.follow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.copy.BlindSpots;
+import io.ledgerwatch.audit.copy.Model;
+import io.ledgerwatch.audit.copy.Source;
 import io.ledgerwatch.audit.workload.Workload;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,5 @@
 package io.ledgerwatch.audit.borrowed;
 
-import io.ledgerwatch.audit.copy.Model;
-import io.ledgerwatch.audit.copy.Source;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CopyKind;
@@ -10,6 +7,8 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.copy.Model;
+import io.ledgerwatch.audit.copy.Source;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 

@@ -1,14 +1,5 @@
 package io.ledgerwatch.audit.borrowed;
 
-import io.ledgerwatch.audit.copy.Copy;
-import io.ledgerwatch.audit.copy.HeartbeatIndex;
-import io.ledgerwatch.audit.copy.Model;
-import io.ledgerwatch.audit.copy.SeenHeartbeat;
-import io.ledgerwatch.audit.copy.Source;
-import io.ledgerwatch.audit.copy.Step;
-import io.ledgerwatch.audit.copy.Waits;
-import io.ledgerwatch.audit.copy.WantedRows;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +9,14 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Tallier;
+import io.ledgerwatch.audit.copy.Copy;
+import io.ledgerwatch.audit.copy.HeartbeatIndex;
+import io.ledgerwatch.audit.copy.Model;
+import io.ledgerwatch.audit.copy.SeenHeartbeat;
+import io.ledgerwatch.audit.copy.Source;
+import io.ledgerwatch.audit.copy.Step;
+import io.ledgerwatch.audit.copy.Waits;
+import io.ledgerwatch.audit.copy.WantedRows;
 import io.ledgerwatch.audit.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.borrowed;
 
-import io.ledgerwatch.audit.copy.Model;
-
 import static io.ledgerwatch.audit.borrowed.BorrowedHistoryTest.departures;
 import static io.ledgerwatch.audit.borrowed.BorrowedHistoryTest.follow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.copy.Model;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;

@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.copy;
 
-import io.ledgerwatch.audit.borrowed.LentScans;
-
 import static io.ledgerwatch.audit.copy.Model.COPY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +10,7 @@ import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.borrowed.LentScans;
 import io.ledgerwatch.audit.workload.Workload;
 import java.util.List;
 import java.util.Map;

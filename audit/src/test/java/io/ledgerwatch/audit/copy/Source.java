@@ -1,14 +1,13 @@
 package io.ledgerwatch.audit.copy;
 
-import io.ledgerwatch.audit.borrowed.TransferColumns;
-
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Values;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.borrowed.TransferColumns;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.audit.workload.Workload;
 import java.util.ArrayList;
@@ -27,7 +26,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** A small bank under load: its commits in order, its rows at every position, and its log. */
-public final class Source implements Ledger {
+public final class Source implements IntentLogReader {
   public static final Bank BANK = new Bank(7, 300, 300_000, 0.7, 9);
   public static final long HEARTBEAT = Keys.of(Keys.MARKERS, 0);
 

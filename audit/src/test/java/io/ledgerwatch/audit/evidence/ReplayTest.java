@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
@@ -43,11 +44,11 @@ class ReplayTest {
   void withTheTornRowsMendedItFindsNothing() throws Exception {
     Evidence torn = Evidence.parse(sample("torn-on-primary"));
     Filing first = torn.filings().get(0);
-    Exhibit.Step bad = (Exhibit.Step) first.exhibit();
-    Exhibit.Step good = (Exhibit.Step) torn.filings().get(1).exhibit();
+    StepExhibit bad = (StepExhibit) first.exhibit();
+    StepExhibit good = (StepExhibit) torn.filings().get(1).exhibit();
     assertThat(bad.copy()).isEqualTo("primary");
     Exhibit mended =
-        new Exhibit.Step(
+        new StepExhibit(
             bad.copy(),
             bad.grain(),
             bad.position(),

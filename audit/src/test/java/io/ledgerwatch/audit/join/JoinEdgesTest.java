@@ -1,13 +1,13 @@
 package io.ledgerwatch.audit.join;
 
-import static io.ledgerwatch.audit.Ledger.Outcomes.ABORTED;
-import static io.ledgerwatch.audit.Ledger.Outcomes.ACKNOWLEDGED;
-import static io.ledgerwatch.audit.Ledger.Outcomes.OPEN;
-import static io.ledgerwatch.audit.Ledger.Outcomes.SETTLED;
+import static io.ledgerwatch.audit.IntentLogReader.Outcomes.ABORTED;
+import static io.ledgerwatch.audit.IntentLogReader.Outcomes.ACKNOWLEDGED;
+import static io.ledgerwatch.audit.IntentLogReader.Outcomes.OPEN;
+import static io.ledgerwatch.audit.IntentLogReader.Outcomes.SETTLED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Ledger;
-import io.ledgerwatch.audit.Ledger.Outcomes;
+import io.ledgerwatch.audit.IntentLogReader;
+import io.ledgerwatch.audit.IntentLogReader.Outcomes;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Receipts;
 import io.ledgerwatch.audit.workload.Bank;
@@ -296,11 +296,11 @@ class JoinEdgesTest {
   }
 
   private void whole(long window, Outcomes... streams) {
-    join.take(new Ledger.Page(true, List.of(streams)), window, ++polls);
+    join.take(new IntentLogReader.Page(true, List.of(streams)), window, ++polls);
   }
 
   private void partial(long window, Outcomes stream) {
-    join.take(new Ledger.Page(false, List.of(stream)), window, ++polls);
+    join.take(new IntentLogReader.Page(false, List.of(stream)), window, ++polls);
   }
 
   private void show(long window, long... sequences) {

@@ -3,8 +3,8 @@ package io.ledgerwatch.audit.join;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Hash;
-import io.ledgerwatch.audit.Ledger;
-import io.ledgerwatch.audit.Ledger.Outcomes;
+import io.ledgerwatch.audit.IntentLogReader;
+import io.ledgerwatch.audit.IntentLogReader.Outcomes;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Receipts;
 import io.ledgerwatch.audit.workload.Bank;
@@ -145,7 +145,7 @@ class JoinTest {
                     .toArray(),
                 its.stream().mapToInt(one -> digest(one.id)).toArray()));
       }
-      join.take(new Ledger.Page(true, streams), window, now);
+      join.take(new IntentLogReader.Page(true, streams), window, now);
       look(now);
     }
 

@@ -2,7 +2,7 @@ package io.ledgerwatch.audit.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
@@ -68,7 +68,7 @@ class SlotMovesTest {
   }
 
   /** One stream, with the transfers that had committed by each of two heartbeats. */
-  private static final class Run implements Ledger {
+  private static final class Run implements IntentLogReader {
     final BitSet committed = new BitSet();
     final BitSet from;
     final BitSet to;

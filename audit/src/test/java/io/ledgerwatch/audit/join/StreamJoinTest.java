@@ -2,7 +2,7 @@ package io.ledgerwatch.audit.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Ledger.Outcomes;
+import io.ledgerwatch.audit.IntentLogReader.Outcomes;
 import io.ledgerwatch.audit.TransferId;
 import java.util.ArrayList;
 import java.util.List;

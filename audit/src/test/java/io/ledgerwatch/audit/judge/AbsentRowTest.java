@@ -1,12 +1,13 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
-import io.ledgerwatch.audit.exhibit.Exhibit.Source;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Observation;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Source;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +31,9 @@ class AbsentRowTest {
   }
 
   private static Exhibit step(String copy, long position, List<Long> keys, Change... changes) {
-    return new Exhibit.Step(
+    return new StepExhibit(
         copy,
-        Exhibit.Grain.POSITION,
+        StepExhibit.Grain.POSITION,
         position,
         changes[0].own(),
         keys,
@@ -55,7 +56,7 @@ class AbsentRowTest {
 
   @Test
   void alsoToARowThatTheSearchDidNotKeepIfThatWasReadAsAbsent() {
-    Exhibit.Step leg = (Exhibit.Step) unpaid("b", 8, 60, 910);
+    StepExhibit leg = (StepExhibit) unpaid("b", 8, 60, 910);
 
     assertThat(entries(DELETED, leg.holding(List.of(new Change(910, 8, null, null)))))
         .containsExactly("malformed-row");
@@ -71,7 +72,7 @@ class AbsentRowTest {
   @Test
   void aRowThatVanishedAtRestExplainsALegOnlyAfterItWasLastSeen() {
     Exhibit vanished =
-        new Exhibit.Row(
+        new RowExhibit(
             "b",
             7,
             List.of(

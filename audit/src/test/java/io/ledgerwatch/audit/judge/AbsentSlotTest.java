@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static io.ledgerwatch.audit.judge.Court.entry;
 import static io.ledgerwatch.audit.judge.Court.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,7 +8,10 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,26 +60,27 @@ class AbsentSlotTest {
   }
 
   private static Exhibit lacked(Transfer transfer, long at, @Nullable String before) {
-    List<Exhibit.Write> written = List.of(new Exhibit.Write(at, at, receipt(transfer, at, before)));
-    return new Exhibit.Placement(
+    List<PlacementExhibit.Write> written =
+        List.of(new PlacementExhibit.Write(at, at, receipt(transfer, at, before)));
+    return new PlacementExhibit(
         TransferId.of(transfer),
         transfer,
         List.of(
-            new Exhibit.Shown("a", true, 99, written, List.of()),
-            new Exhibit.Shown("b", false, 999, List.of(), List.of())));
+            new PlacementExhibit.Shown("a", true, 99, written, List.of()),
+            new PlacementExhibit.Shown("b", false, 999, List.of(), List.of())));
   }
 
   /** It is not matched with the members' commit if one of its accounts was wrong already. */
   private static Exhibit legs(Transfer transfer, boolean placed) {
     Change slot = receipt(transfer, 80, "70 1 2 5");
-    return new Exhibit.Step(
+    return new StepExhibit(
         "b",
-        Exhibit.Grain.POSITION,
+        StepExhibit.Grain.POSITION,
         80,
         placed ? 80 : 900,
         placed ? List.of(3L, 4L, slot.key()) : List.of(3L, 4L),
         List.of(new Change(900, 3, placed ? "100" : "102", "95"), new Change(900, 4, "100", "105")),
-        placed ? List.of(new Exhibit.Peer("a", slot)) : List.of(),
+        placed ? List.of(new StepExhibit.Peer("a", slot)) : List.of(),
         List.of(transfer));
   }
 

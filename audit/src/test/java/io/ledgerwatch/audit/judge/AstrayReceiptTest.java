@@ -1,19 +1,19 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.audit.Hash;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Kind;
-import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Receipts;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.workload.Bank;
 import java.nio.charset.StandardCharsets;
@@ -49,25 +49,26 @@ class AstrayReceiptTest {
     history.add(9, key, null, SENT.receipt().text().getBytes(StandardCharsets.US_ASCII));
     Capture capture = new Capture(List.of(), List.of(history));
     Join join = new Join(BANK, 64, 0, Join.State.opening(0));
-    Ledger.Outcomes logged =
-        new Ledger.Outcomes(
+    IntentLogReader.Outcomes logged =
+        new IntentLogReader.Outcomes(
             1,
             0,
             1,
             false,
-            new byte[] {Ledger.Outcomes.ACKNOWLEDGED},
+            new byte[] {IntentLogReader.Outcomes.ACKNOWLEDGED},
             new long[] {9},
             new int[] {SENT.receipt().digest(hashKey)});
-    join.take(new Ledger.Page(true, List.of(logged)), 1, 1);
+    join.take(new IntentLogReader.Page(true, List.of(logged)), 1, 1);
     join.show(1, 1, List.of(Receipts.of(capture, hashKey, SLOTS, stream -> true)), true);
     return join;
   }
 
   private static List<Anomaly> judged(long key) {
-    Exhibit.Write write =
-        new Exhibit.Write(9, 9, new Exhibit.Change(9, key, null, SENT.receipt().text()));
-    Exhibit.Shown shown = new Exhibit.Shown("a", true, 10, List.of(write), List.of());
+    PlacementExhibit.Write write =
+        new PlacementExhibit.Write(9, 9, new Exhibit.Change(9, key, null, SENT.receipt().text()));
+    PlacementExhibit.Shown shown =
+        new PlacementExhibit.Shown("a", true, 10, List.of(write), List.of());
     return new Judge(new Setting(BANK, List.of("a"), false, true, List.of(), SLOTS, List.of()))
-        .anomalies(new Exhibit.Placement(TransferId.of(SENT), SENT, List.of(shown)));
+        .anomalies(new PlacementExhibit(TransferId.of(SENT), SENT, List.of(shown)));
   }
 }

@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static io.ledgerwatch.audit.Outcome.COMMITTED;
 import static io.ledgerwatch.audit.Outcome.UNKNOWN;
 import static io.ledgerwatch.audit.judge.Court.MARKER;
@@ -14,8 +12,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.exhibit.BranchExhibit;
+import io.ledgerwatch.audit.exhibit.BranchExhibit.Side;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Side;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +33,7 @@ class BranchRuleTest {
   private boolean exact = true;
   private Heartbeat missed;
   private boolean wentOn = true;
-  private Exhibit.Unlisted unlisted;
+  private BranchExhibit.Unlisted unlisted;
 
   @Test
   void aMemberThatWritesAfterMostHaveGoneOnWithoutItIsToBlame() {
@@ -116,7 +116,7 @@ class BranchRuleTest {
 
   @Test
   void aCommitInNoHistoryBlamesItsMemberThoughTheOthersAreNoFurther() {
-    unlisted = new Exhibit.Unlisted("sql_log_bin = 0", 45, 60);
+    unlisted = new BranchExhibit.Unlisted("sql_log_bin = 0", 45, 60);
     Side lags = new Side("b", OLD, null, false, false);
     Side other = new Side("c", OLD, null, false, false);
 
@@ -125,7 +125,7 @@ class BranchRuleTest {
         .contains("as it has sql_log_bin = 0", "are 2 ", "b and c lack,");
     assertThat(ruling(branch(LEFT, lags, new Side("c", OLD, null, true, false)))).isEmpty();
 
-    unlisted = new Exhibit.Unlisted("", 45, 60);
+    unlisted = new BranchExhibit.Unlisted("", 45, 60);
     exact = false;
     assertThat(only(branch(new Side("a", OLD, null, false, false), lags)).remark())
         .contains("history. Among them are at least 2", "that b lacks, which moved 9");
@@ -144,7 +144,7 @@ class BranchRuleTest {
   }
 
   private Exhibit branch(Side... sides) {
-    return new Exhibit.Branch(
+    return new BranchExhibit(
         "a",
         members,
         40,

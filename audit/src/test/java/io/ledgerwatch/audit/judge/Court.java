@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Keys;
@@ -10,6 +8,8 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
 import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.List;
@@ -38,13 +38,17 @@ final class Court {
     Exhibit.Change slot =
         new Exhibit.Change(
             position, Streams.slotKey(STREAM, position, 64), null, skipped.receipt().text());
-    return new Exhibit.Placement(
+    return new PlacementExhibit(
         TransferId.of(skipped),
         skipped,
         List.of(
-            new Exhibit.Shown(
-                "a", true, 80, List.of(new Exhibit.Write(position, position, slot)), List.of()),
-            new Exhibit.Shown(copy, false, 80, List.of(), List.of())));
+            new PlacementExhibit.Shown(
+                "a",
+                true,
+                80,
+                List.of(new PlacementExhibit.Write(position, position, slot)),
+                List.of()),
+            new PlacementExhibit.Shown(copy, false, 80, List.of(), List.of())));
   }
 
   static String ruling(Exhibit exhibit) {

@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CheckRows;
@@ -10,7 +8,10 @@ import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.evidence.Evidence;
 import io.ledgerwatch.audit.evidence.Replay;
+import io.ledgerwatch.audit.exhibit.CheckExhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -24,9 +25,9 @@ class FailedChecksTest {
 
   /** A credit that is one too large, at version 50 of copy b. */
   private static final Exhibit WRONG_AMOUNT =
-      new Exhibit.Step(
+      new StepExhibit(
           "b",
-          Exhibit.Grain.POSITION,
+          StepExhibit.Grain.POSITION,
           50,
           50,
           List.of(2L),
@@ -34,8 +35,8 @@ class FailedChecksTest {
           List.of(),
           List.of());
 
-  private static Exhibit.Queried failed(String check, String copy, long after, long through) {
-    return new Exhibit.Queried(
+  private static CheckExhibit failed(String check, String copy, long after, long through) {
+    return new CheckExhibit(
         check, "select", copy, ROWS, after, through, through, List.of(), List.of());
   }
 
@@ -96,8 +97,7 @@ class FailedChecksTest {
     assertThat(Court.ruling(failed("x", "a", 40, 60)))
         .isEqualTo("FAILED_CHECK [a] UNPROVEN - (40,60]");
 
-    assertThat(
-            findings(new Exhibit.Queried("x", "select", "a", none, 1, 2, 3, List.of(), List.of())))
+    assertThat(findings(new CheckExhibit("x", "select", "a", none, 1, 2, 3, List.of(), List.of())))
         .isEmpty();
   }
 }

@@ -1,15 +1,16 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
-import io.ledgerwatch.audit.exhibit.Exhibit.Source;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Observation;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Source;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.List;
@@ -28,21 +29,21 @@ class LeftOutWriteTest {
     long slot = Streams.slotKey(Streams.id(0, 0), 0, 8);
     return firstBeside(
         position,
-        new Exhibit.Step(
+        new StepExhibit(
             "sink",
-            Exhibit.Grain.POSITION,
+            StepExhibit.Grain.POSITION,
             60,
             60,
             List.of(3L, 4L, slot),
             List.of(new Change(60, 4, "100", "95"), new Change(60, slot, null, "0 4 3 5")),
-            List.of(new Exhibit.Peer("a", new Change(60, 3, "95", "100"))),
+            List.of(new StepExhibit.Peer("a", new Change(60, 3, "95", "100"))),
             List.of()));
   }
 
   /** The row's listed changes are one at 50, and one that finds it as it was before that. */
   private static Finding firstBeside(long position, Exhibit... others) {
     Exhibit row =
-        new Exhibit.Row(
+        new RowExhibit(
             "sink",
             3,
             List.of(
@@ -86,9 +87,9 @@ class LeftOutWriteTest {
   void aSlotThatABorrowerLacksAtTheCloseMayHaveBeenLeftOutAtAnyTime() {
     long slot = Streams.slotKey(1, 0, 256);
     Exhibit lacked =
-        new Exhibit.Step(
+        new StepExhibit(
             "sink",
-            Exhibit.Grain.WINDOW,
+            StepExhibit.Grain.WINDOW,
             90,
             99,
             List.of(slot),

@@ -1,16 +1,20 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
-import io.ledgerwatch.audit.exhibit.Exhibit.Source;
+import io.ledgerwatch.audit.exhibit.ListingExhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.NumberingExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Observation;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Source;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +73,7 @@ class LendingTest {
   void aCommitThatEveryCopyLacksHidesNoWrongRow() {
     List<Exhibit.Slot> slots = ALL.stream().map(one -> new Exhibit.Slot(one, true, null)).toList();
     Exhibit loss =
-        new Exhibit.Loss(
+        new LossExhibit(
             null,
             Court.transfer(Outcome.COMMITTED, 37),
             37,
@@ -89,7 +93,7 @@ class LendingTest {
     Exhibit lasted =
         wrongRow(9, 60).with(List.of(new Observation(Source.RECOVERED_READ, "f", 70, true, "7")));
     Exhibit healed =
-        new Exhibit.Row(
+        new RowExhibit(
             "f", 5, List.of(new Observation(Source.CHECKED, "f", 5, true, "100"), once.get(1)));
 
     assertThat(entries(healed, lasted)).hasSize(1);
@@ -99,7 +103,7 @@ class LendingTest {
   void whatItSeemsToWriteAfterALossIsNoSecondFault() {
     List<Exhibit.Slot> slots = ALL.stream().map(one -> new Exhibit.Slot(one, true, null)).toList();
     Exhibit loss =
-        new Exhibit.Loss(
+        new LossExhibit(
             null,
             Court.transfer(Outcome.COMMITTED, 50),
             50,
@@ -132,16 +136,16 @@ class LendingTest {
   @Test
   void itHasNoVoteOnPositions() {
     Map<String, Long> positions = Map.of("a", 51L, "b", 50L, "c", 50L, "f", 51L);
-    assertThat(Court.ruling(SETTING, new Exhibit.Numbering(new Heartbeat(5, 1, 1), 40, positions)))
+    assertThat(Court.ruling(SETTING, new NumberingExhibit(new Heartbeat(5, 1, 1), 40, positions)))
         .isEqualTo("RENUMBERED [a] UNPROVEN - (40,50]");
   }
 
   @Test
   void onlyRowsThatItsFirstAnswerLackedAreTheLenders() {
     List<Change> row = List.of(new Change(50, 3, "100", "95"));
-    assertThat(Court.only(SETTING, new Exhibit.Listing("f", 40, 60, List.of(), row)).copies())
+    assertThat(Court.only(SETTING, new ListingExhibit("f", 40, 60, List.of(), row)).copies())
         .containsExactly("a");
-    assertThat(Court.only(SETTING, new Exhibit.Listing("f", 40, 60, row, List.of())).copies())
+    assertThat(Court.only(SETTING, new ListingExhibit("f", 40, 60, row, List.of())).copies())
         .containsExactly("f");
   }
 
@@ -152,12 +156,12 @@ class LendingTest {
 
   private static Exhibit stray(String copy, long at) {
     List<Change> changes = List.of(new Change(at, 3, "100", "900"));
-    return new Exhibit.Step(
-        copy, Exhibit.Grain.POSITION, at, at, List.of(3L), changes, List.of(), List.of());
+    return new StepExhibit(
+        copy, StepExhibit.Grain.POSITION, at, at, List.of(3L), changes, List.of(), List.of());
   }
 
-  private static Exhibit.Row wrongRow(long key, long seenAt) {
-    return new Exhibit.Row(
+  private static RowExhibit wrongRow(long key, long seenAt) {
+    return new RowExhibit(
         "f",
         key,
         List.of(

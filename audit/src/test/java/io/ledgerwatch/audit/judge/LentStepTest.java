@@ -1,13 +1,12 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.search.CapturedHistory;
 import io.ledgerwatch.audit.search.WindowSearch;
 import java.util.List;
@@ -37,6 +36,6 @@ class LentStepTest {
     changes.add(50, Heartbeat.KEY, null, new Heartbeat(5, 1, 40).bytes());
     CapturedHistory history = new CapturedHistory(new Capture(List.of(), List.of(changes)));
     return new WindowSearch.Side(
-        copy, history, Exhibit.Grain.POSITION, true, true, copy.equals("f"), 50, List.of());
+        copy, history, StepExhibit.Grain.POSITION, true, true, copy.equals("f"), 50, List.of());
   }
 }

@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Mishaps;
@@ -9,6 +7,9 @@ import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.exhibit.CopyStateMismatch;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
 import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.List;
@@ -23,7 +24,7 @@ class LocalTransfersTest {
   private static final Transfer TOLD = new Transfer(1, 0, 3, 4, 5, Outcome.COMMITTED, 0, false);
   private static final SearchExtent READ = SearchExtent.through(ALL, 70);
   private static final Exhibit LOCAL =
-      new Exhibit.Remains(
+      new CopyStateMismatch(
           "b", 40, 41, new Mishaps("", new Mishaps.LocalCommit("102-1-1", 50)), null, List.of());
 
   @Test
@@ -49,7 +50,7 @@ class LocalTransfersTest {
         ALL.stream()
             .map(one -> new Exhibit.Slot(one, true, one.equals(copy) ? "0 3 4 5" : null))
             .toList();
-    return new Exhibit.Loss(null, TOLD, 0, 45, 70, new Finding.Lost(1, 5, true), slots);
+    return new LossExhibit(null, TOLD, 0, 45, 70, new Finding.Lost(1, 5, true), slots);
   }
 
   private static List<Finding> findings(Exhibit... exhibits) {

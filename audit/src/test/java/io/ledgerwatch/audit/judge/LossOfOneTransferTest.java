@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Keys;
@@ -12,6 +10,10 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -28,7 +30,7 @@ class LossOfOneTransferTest {
       new Judge(new Setting(new Bank(1, 99, 9900, 0, 5), ALL, false, true));
   private static final Transfer TOLD = new Transfer(1, 0, 3, 4, 5, Outcome.COMMITTED, 181, false);
   private static final Exhibit LOSS =
-      new Exhibit.Loss(
+      new LossExhibit(
           null,
           TOLD,
           181,
@@ -40,7 +42,7 @@ class LossOfOneTransferTest {
   @Test
   void itIsLostHistoryIfSomeCopiesHadShownIt() {
     Exhibit placement =
-        new Exhibit.Placement(
+        new PlacementExhibit(
             TransferId.of(TOLD),
             TOLD,
             List.of(
@@ -62,12 +64,13 @@ class LossOfOneTransferTest {
       all.add(placed(next, List.of("a", "c"), early, heartbeatAt));
     } else {
       Exhibit.Change beat = new Exhibit.Change(181, Heartbeat.KEY, null, "9 9 180");
-      List<Exhibit.Peer> peers = List.of(new Exhibit.Peer("a", beat), new Exhibit.Peer("c", beat));
+      List<StepExhibit.Peer> peers =
+          List.of(new StepExhibit.Peer("a", beat), new StepExhibit.Peer("c", beat));
       for (String copy : early) {
         all.add(
-            new Exhibit.Step(
+            new StepExhibit(
                 copy,
-                Exhibit.Grain.POSITION,
+                StepExhibit.Grain.POSITION,
                 181,
                 181,
                 List.of(Heartbeat.KEY),
@@ -83,15 +86,16 @@ class LossOfOneTransferTest {
   private static Exhibit placed(
       Transfer transfer, List<String> on, List<String> early, long heartbeatAt) {
     long key = Streams.slotKey(transfer.stream(), 0, 64);
-    Exhibit.Write write =
-        new Exhibit.Write(181, 181, new Exhibit.Change(181, key, null, transfer.receipt().text()));
-    return new Exhibit.Placement(
+    PlacementExhibit.Write write =
+        new PlacementExhibit.Write(
+            181, 181, new Exhibit.Change(181, key, null, transfer.receipt().text()));
+    return new PlacementExhibit(
         TransferId.of(transfer),
         transfer,
         ALL.stream()
             .map(
                 copy ->
-                    new Exhibit.Shown(
+                    new PlacementExhibit.Shown(
                         copy,
                         true,
                         early.contains(copy) ? heartbeatAt : 190,
@@ -111,7 +115,7 @@ class LossOfOneTransferTest {
     List<String> fed = List.of("a", "c");
     List<Exhibit> exhibits = new ArrayList<>();
     exhibits.add(
-        new Exhibit.Placement(
+        new PlacementExhibit(
             TransferId.of(TOLD),
             TOLD,
             ALL.stream().map(copy -> shown(copy, fed.contains(copy))).toList()));
@@ -125,22 +129,23 @@ class LossOfOneTransferTest {
   private static Exhibit lacksAMarker(String copy, List<String> peers) {
     long key = Keys.of(Keys.MARKERS, 1 + ALL.indexOf(peers.get(0)));
     Exhibit.Change write = new Exhibit.Change(181, key, null, "7");
-    return new Exhibit.Step(
+    return new StepExhibit(
         copy,
-        Exhibit.Grain.POSITION,
+        StepExhibit.Grain.POSITION,
         181,
         181,
         List.of(key),
         List.of(),
-        peers.stream().map(peer -> new Exhibit.Peer(peer, write)).toList(),
+        peers.stream().map(peer -> new StepExhibit.Peer(peer, write)).toList(),
         List.of());
   }
 
   /** The store gave that version to a heartbeat, which a feed that had the transfer passed over. */
-  private static Exhibit.Shown shown(String copy, boolean has) {
+  private static PlacementExhibit.Shown shown(String copy, boolean has) {
     Exhibit.Change slot = new Exhibit.Change(181, Streams.slotKey(1, 0, 64), null, "0 3 4 5");
-    List<Exhibit.Write> writes = has ? List.of(new Exhibit.Write(181, 181, slot)) : List.of();
-    return new Exhibit.Shown(copy, true, has ? 0 : 181, writes, List.of());
+    List<PlacementExhibit.Write> writes =
+        has ? List.of(new PlacementExhibit.Write(181, 181, slot)) : List.of();
+    return new PlacementExhibit.Shown(copy, true, has ? 0 : 181, writes, List.of());
   }
 
   private static List<String> entries(Exhibit... exhibits) {

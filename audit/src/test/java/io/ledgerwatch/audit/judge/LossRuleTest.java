@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static io.ledgerwatch.audit.Outcome.ABORTED;
 import static io.ledgerwatch.audit.Outcome.COMMITTED;
 import static io.ledgerwatch.audit.Outcome.UNKNOWN;
@@ -22,12 +20,17 @@ import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.DisputeExhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Fork;
-import io.ledgerwatch.audit.exhibit.Exhibit.NoReply;
-import io.ledgerwatch.audit.exhibit.Exhibit.Shown;
 import io.ledgerwatch.audit.exhibit.Exhibit.Slot;
-import io.ledgerwatch.audit.exhibit.Exhibit.Write;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit.Fork;
+import io.ledgerwatch.audit.exhibit.LossExhibit.NoReply;
+import io.ledgerwatch.audit.exhibit.LostMarker;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit.Shown;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -119,7 +122,7 @@ class LossRuleTest {
   }
 
   private static Exhibit unstarted(Transfer first, long position) {
-    return new Exhibit.Loss(
+    return new LossExhibit(
         FORK,
         first,
         position,
@@ -129,7 +132,7 @@ class LossRuleTest {
         List.of(LACKS),
         true,
         false,
-        Exhibit.NoReply.NONE);
+        LossExhibit.NoReply.NONE);
   }
 
   @Test
@@ -181,14 +184,14 @@ class LossRuleTest {
   @Test
   void aLossThatMayEndLaterHasItsCommitButOnlyLowerBounds() {
     Exhibit loss =
-        new Exhibit.Loss(FORK, TOLD, 50, 40, 60, ONE, List.of(LACKS), false, true, NoReply.NONE);
+        new LossExhibit(FORK, TOLD, 50, 40, 60, ONE, List.of(LACKS), false, true, NoReply.NONE);
 
     assertThat(ruling(loss)).isEqualTo("LOST_HISTORY [a] OWN 50 (49,50]");
     assertThat(only(loss).lost()).isEqualTo(ONE.inexact());
   }
 
   private static Exhibit beside(NoReply unanswered) {
-    return new Exhibit.Loss(FORK, TOLD, 50, 40, 60, ONE, List.of(LACKS), false, false, unanswered);
+    return new LossExhibit(FORK, TOLD, 50, 40, 60, ONE, List.of(LACKS), false, false, unanswered);
   }
 
   @Test
@@ -236,7 +239,7 @@ class LossRuleTest {
         List.of(
             new Shown(had, true, 60, List.of(write), List.of()),
             new Shown(lacked, true, 60, List.of(), List.of()));
-    Exhibit placement = new Exhibit.Placement(new TransferId(STREAM, sequence), TOLD, shown);
+    Exhibit placement = new PlacementExhibit(new TransferId(STREAM, sequence), TOLD, shown);
     List<Map.Entry<Anomaly, Filing>> all = new ArrayList<>(List.of(entry(loss), entry(placement)));
     LossRule.apply(all);
     return all.get(0).getKey().kind();
@@ -244,15 +247,15 @@ class LossRuleTest {
 
   private static Exhibit loss(
       Fork fork, Transfer first, long position, Finding.Lost lost, Slot... slots) {
-    return new Exhibit.Loss(fork, first, position, 40, 60, lost, List.of(slots));
+    return new LossExhibit(fork, first, position, 40, 60, lost, List.of(slots));
   }
 
   private static Exhibit disputed(Outcome told, Outcome settled, long position, Slot... slots) {
-    return new Exhibit.Disputed(
+    return new DisputeExhibit(
         new Dispute(transfer(told, position), transfer(settled, 0)), position, 60, List.of(slots));
   }
 
   private static Exhibit unkept(long key, Slot... rows) {
-    return new Exhibit.Unkept(key, 70, 40, 60, List.of(rows));
+    return new LostMarker(key, 70, 40, 60, List.of(rows));
   }
 }

@@ -1,13 +1,13 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.LostAmounts;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
 import io.ledgerwatch.audit.workload.Bank;
 import java.util.Collections;
 import java.util.List;
@@ -26,7 +26,7 @@ class LostAmountTest {
     Transfer first = new Transfer(1, 0, 0, 1, 1L << 60, Outcome.COMMITTED, 9, false);
     long amount = LostAmounts.of(Collections.nCopies(20, first).stream());
     Exhibit loss =
-        new Exhibit.Loss(
+        new LossExhibit(
             null,
             first,
             9,

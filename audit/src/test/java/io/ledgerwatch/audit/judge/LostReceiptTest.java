@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +13,9 @@ import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.exhibit.DropsExhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.search.CapturedHistory;
 import io.ledgerwatch.audit.search.WindowSearch;
 import io.ledgerwatch.audit.workload.Bank;
@@ -53,19 +54,19 @@ class LostReceiptTest {
   @Test
   void aLostHeartbeatIsAWholeCommit() {
     for (boolean markers : List.of(true, false)) {
-      Anomaly anomaly =
-          DropRule.anomalies(new Exhibit.Dropped("topic", 0, 1, 40, 60, markers)).get(0);
+      Anomaly anomaly = DropRule.anomalies(new DropsExhibit("topic", 0, 1, 40, 60, markers)).get(0);
       assertThat(anomaly.kind()).isEqualTo(markers ? Kind.MISSING_COMMIT : Kind.MISSING_LEG);
       assertThat(anomaly.remark().contains("heartbeats")).isEqualTo(markers);
     }
   }
 
   private static List<String> remarks(long slot, String onPrimary, List<Exhibit.Change> own) {
-    Exhibit.Peer peer = new Exhibit.Peer("primary", new Exhibit.Change(200, slot, null, onPrimary));
-    Exhibit.Step step =
-        new Exhibit.Step(
+    StepExhibit.Peer peer =
+        new StepExhibit.Peer("primary", new Exhibit.Change(200, slot, null, onPrimary));
+    StepExhibit step =
+        new StepExhibit(
             "topic",
-            Exhibit.Grain.POSITION,
+            StepExhibit.Grain.POSITION,
             200,
             200,
             List.of(slot),
@@ -123,7 +124,7 @@ class LostReceiptTest {
     return new WindowSearch.Side(
         copy,
         history(changes),
-        Exhibit.Grain.POSITION,
+        StepExhibit.Grain.POSITION,
         member,
         member,
         false,

@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Check;
@@ -9,8 +7,10 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Shown;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit.Shown;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.audit.workload.Workload;
 import java.time.Instant;
@@ -26,7 +26,7 @@ class PlacementRuleTest {
   private static Shown having(String copy) {
     Change slot = new Change(9, Streams.slotKey(1, 0, 256), null, "0 3 4 5");
     List<Change> rows = List.of(new Change(9, 3, "100", "95"), new Change(9, 4, "100", "105"));
-    return new Shown(copy, true, 10, List.of(new Exhibit.Write(9, 9, slot)), rows);
+    return new Shown(copy, true, 10, List.of(new PlacementExhibit.Write(9, 9, slot)), rows);
   }
 
   private static Shown lacking(String copy, String balance) {
@@ -36,7 +36,7 @@ class PlacementRuleTest {
   private static List<String> judged(Outcome outcome, boolean settled, Shown... copies) {
     Transfer logged = new Transfer(1, 0, 3, 4, 5, outcome, 0, settled);
     return JUDGE
-        .anomalies(new Exhibit.Placement(TransferId.of(logged), logged, List.of(copies)))
+        .anomalies(new PlacementExhibit(TransferId.of(logged), logged, List.of(copies)))
         .stream()
         .map(one -> one.kind().label() + " " + one.copies() + " " + one.blame())
         .toList();
@@ -52,7 +52,7 @@ class PlacementRuleTest {
 
   @Test
   void withNoHeartbeatOnlyTheMembersPositionsSayThatATransferWasDue() {
-    List<Exhibit.Write> receipts = having("c").receipts();
+    List<PlacementExhibit.Write> receipts = having("c").receipts();
 
     assertThat(
             judged(
@@ -96,13 +96,14 @@ class PlacementRuleTest {
   private static Exhibit keptAlone(long stream, long own) {
     Transfer logged = new Transfer(stream, 0, 3, 4, 5, Outcome.ABORTED, 0, false);
     Change slot = new Change(own, Streams.slotKey(stream, 0, 256), null, "0 3 4 5");
-    Shown kept = new Shown("c", false, 80, List.of(new Exhibit.Write(9, own, slot)), List.of());
-    return new Exhibit.Placement(TransferId.of(logged), logged, List.of(kept));
+    Shown kept =
+        new Shown("c", false, 80, List.of(new PlacementExhibit.Write(9, own, slot)), List.of());
+    return new PlacementExhibit(TransferId.of(logged), logged, List.of(kept));
   }
 
   private static Exhibit placed(long stream, Shown... copies) {
     Transfer logged = new Transfer(stream, 0, 3, 4, 5, Outcome.COMMITTED, 0, false);
-    return new Exhibit.Placement(TransferId.of(logged), logged, List.of(copies));
+    return new PlacementExhibit(TransferId.of(logged), logged, List.of(copies));
   }
 
   @Test
@@ -113,13 +114,14 @@ class PlacementRuleTest {
             new Setting(bank, List.of("a", "b", "c"), false, true, List.of(), 256, List.of("c")));
     String receipt = new Workload(bank).draw(1, 0).text();
     Change slot = new Change(9, Streams.slotKey(1, 0, 256), null, receipt);
-    Shown follower = new Shown("c", false, 10, List.of(new Exhibit.Write(9, 9, slot)), List.of());
+    Shown follower =
+        new Shown("c", false, 10, List.of(new PlacementExhibit.Write(9, 9, slot)), List.of());
     List<Shown> copies = List.of(lacking("a", "100"), lacking("b", "100"), follower);
-    assertThat(withFollower.anomalies(new Exhibit.Placement(new TransferId(1, 0), null, copies)))
+    assertThat(withFollower.anomalies(new PlacementExhibit(new TransferId(1, 0), null, copies)))
         .singleElement()
         .satisfies(one -> assertThat(one.copies()).containsExactly("c"));
     Transfer logged = Transfer.unknown(1, new Workload(bank).draw(1, 0));
-    assertThat(withFollower.anomalies(new Exhibit.Placement(new TransferId(1, 0), logged, copies)))
+    assertThat(withFollower.anomalies(new PlacementExhibit(new TransferId(1, 0), logged, copies)))
         .flatMap(Anomaly::copies)
         .containsExactly("a", "b");
   }

@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Check;
@@ -9,13 +7,16 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Grain;
-import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
-import io.ledgerwatch.audit.exhibit.Exhibit.Peer;
-import io.ledgerwatch.audit.exhibit.Exhibit.Shown;
-import io.ledgerwatch.audit.exhibit.Exhibit.Source;
-import io.ledgerwatch.audit.exhibit.Exhibit.Step;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit.Shown;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Observation;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Source;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit.Grain;
+import io.ledgerwatch.audit.exhibit.StepExhibit.Peer;
 import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -50,7 +51,7 @@ class RareShapesTest {
         LongStream.range(0, 20)
             .mapToObj(
                 stream ->
-                    new Exhibit.Placement(
+                    new PlacementExhibit(
                         new TransferId(stream, 0),
                         LOGGED,
                         List.of(
@@ -78,7 +79,7 @@ class RareShapesTest {
 
   @Test
   void aRowThatATornTransferGotRightExcusesNoLaterWrite() {
-    Step torn = step("b", 9, 4, List.of(), change(9, 3, 100, 95), receipt(9, null));
+    StepExhibit torn = step("b", 9, 4, List.of(), change(9, 3, 100, 95), receipt(9, null));
 
     assertThat(entries(torn, stray("b", 12, 12, 12, 3)))
         .containsExactly("missing-leg [b] 9", "stray-write [b] 12");
@@ -87,9 +88,9 @@ class RareShapesTest {
   @Test
   void aStepThatOvertookAnotherIsNamedAndExplainsItsRowAcrossAGap() {
     List<Peer> later = List.of(new Peer("a", change(12, 4, 95, 100)));
-    Step overtaking = step("c", 9, 4, later, change(70, 4, 100, 100), receipt(70, null));
+    StepExhibit overtaking = step("c", 9, 4, later, change(70, 4, 100, 100), receipt(70, null));
     Exhibit row =
-        new Exhibit.Row(
+        new RowExhibit(
             "c",
             4,
             List.of(
@@ -107,7 +108,7 @@ class RareShapesTest {
     List<Shown> shown =
         List.of(having("a", 12, null), having("b", 12, null), having("c", 9, null), unread);
 
-    assertThat(judge.anomalies(new Exhibit.Placement(TransferId.of(LOGGED), LOGGED, shown)))
+    assertThat(judge.anomalies(new PlacementExhibit(TransferId.of(LOGGED), LOGGED, shown)))
         .extracting(one -> one.kind().label() + " " + one.copies())
         .containsExactly("misplaced-commit [c]");
   }
@@ -117,14 +118,18 @@ class RareShapesTest {
     Shown other = new Shown("a", true, 10, List.of(), List.of(receipt(8, null)));
     List<Shown> shown = List.of(other, having("b", 9, "256 1 2 3"));
 
-    assertThat(JUDGE.anomalies(new Exhibit.Placement(TransferId.of(LOGGED), LOGGED, shown)))
+    assertThat(JUDGE.anomalies(new PlacementExhibit(TransferId.of(LOGGED), LOGGED, shown)))
         .extracting(one -> one.kind().label() + " " + one.blame())
         .containsExactly("repeated-commit OWN");
   }
 
   private static Shown having(String copy, long own, String slotBefore) {
     return new Shown(
-        copy, true, 10, List.of(new Exhibit.Write(own, own, receipt(own, slotBefore))), List.of());
+        copy,
+        true,
+        10,
+        List.of(new PlacementExhibit.Write(own, own, receipt(own, slotBefore))),
+        List.of());
   }
 
   private static Change receipt(long own, String before) {
@@ -135,9 +140,9 @@ class RareShapesTest {
     return new Change(own, account, Long.toString(before), Long.toString(after));
   }
 
-  private static Step step(
+  private static StepExhibit step(
       String copy, long position, long key, List<Peer> peers, Change... changes) {
-    return new Step(
+    return new StepExhibit(
         copy,
         Grain.POSITION,
         position,
@@ -150,7 +155,7 @@ class RareShapesTest {
 
   private static Exhibit stray(String copy, long position, long commit, long own, long account) {
     List<Change> changes = List.of(change(own, account, 100, 1100));
-    return new Step(
+    return new StepExhibit(
         copy, Grain.POSITION, position, commit, List.of(account), changes, List.of(), List.of());
   }
 

@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Check;
@@ -12,6 +10,11 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.NumberingExhibit;
+import io.ledgerwatch.audit.exhibit.ReadsExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.List;
@@ -28,7 +31,7 @@ class ReadRuleTest {
 
   private static Exhibit reads(String copy, long millis, long account, String got) {
     Row row = new Row(How.HISTORY, account, 50, got, "100");
-    return new Exhibit.Reads(new WrongReads(copy, 1 + millis, millis, List.of(row)), 49, 50);
+    return new ReadsExhibit(new WrongReads(copy, 1 + millis, millis, List.of(row)), 49, 50);
   }
 
   private static List<Finding> findings(Exhibit... exhibits) {
@@ -59,8 +62,8 @@ class ReadRuleTest {
   @Test
   void theCommitThatAReadLackedOutranksBoundsHoweverManyReadsThoseHave() {
     Row row = new Row(How.ACKNOWLEDGEMENT, 1, 0, "7", "100");
-    Exhibit named = new Exhibit.Reads(new WrongReads("b", 1, 0, List.of(row)), 232, 233, 233L);
-    Exhibit rough = new Exhibit.Reads(new WrongReads("b", 90, 500, List.of(row)), 48, 49);
+    Exhibit named = new ReadsExhibit(new WrongReads("b", 1, 0, List.of(row)), 232, 233, 233L);
+    Exhibit rough = new ReadsExhibit(new WrongReads("b", 90, 500, List.of(row)), 48, 49);
     assertThat(findings(rough, named)).extracting(Finding::firstBadCommit).containsExactly(233L);
   }
 
@@ -68,7 +71,7 @@ class ReadRuleTest {
   @CsvSource({"120, 120", "300, 232"})
   void aCopyThatLackedACommitIsRightOnlyAsFarAsItWasExamined(long examined, long goodThrough) {
     Row row = new Row(How.ACKNOWLEDGEMENT, 1, 0, "7", "100");
-    Exhibit stale = new Exhibit.Reads(new WrongReads("b", 1, 0, List.of(row)), 232, 233, 233L);
+    Exhibit stale = new ReadsExhibit(new WrongReads("b", 1, 0, List.of(row)), 232, 233, 233L);
     Filing filing = new Filing(stale, Check.PROBE, Instant.EPOCH, Instant.EPOCH, List.of());
     SearchExtent extent = new SearchExtent(Map.of("a", 100L, "b", examined), List.of());
 
@@ -82,7 +85,7 @@ class ReadRuleTest {
     Judge byReads =
         new Judge(new Setting(new Bank(1, 8, 800, 0, 5), List.of("a", "b", "c"), false, false));
     Exhibit late =
-        new Exhibit.Numbering(new Heartbeat(3, 1, 20), 30, Map.of("a", 40L, "b", 45L, "c", 40L));
+        new NumberingExhibit(new Heartbeat(3, 1, 20), 30, Map.of("a", 40L, "b", 45L, "c", 40L));
 
     assertThat(findings(byReads, late, reads("b", 10, 1, null)))
         .extracting(Finding::kind)
@@ -96,14 +99,14 @@ class ReadRuleTest {
   void aStaleSlotOnACopyThatIsDamagedAtRestIsNoEntryOfItsOwn() {
     Row slot = new Row(How.ACKNOWLEDGEMENT, Streams.slotKey(1, 0, 64), 0, "0 3 4 5", "64 1 2 5");
     Exhibit damaged =
-        new Exhibit.Row(
+        new RowExhibit(
             "b",
             1,
             List.of(
-                new Exhibit.Observation(Exhibit.Source.CHECKED, "b", 40, true, "100"),
-                new Exhibit.Observation(Exhibit.Source.BEFORE, "b", 70, true, "90")));
+                new RowExhibit.Observation(RowExhibit.Source.CHECKED, "b", 40, true, "100"),
+                new RowExhibit.Observation(RowExhibit.Source.BEFORE, "b", 70, true, "90")));
     Function<String, Exhibit> stale =
-        copy -> new Exhibit.Reads(new WrongReads(copy, 1, 0, List.of(slot)), 49, 50, 50L);
+        copy -> new ReadsExhibit(new WrongReads(copy, 1, 0, List.of(slot)), 49, 50, 50L);
 
     assertThat(findings(damaged, stale.apply("b")))
         .extracting(Finding::kind)
@@ -132,8 +135,8 @@ class ReadRuleTest {
   void changesThatWereWorkedOutFromWrongReadsNameNoCommit() {
     List<Exhibit.Change> changes = List.of(new Exhibit.Change(30, 3, "100", "90"));
     Exhibit step =
-        new Exhibit.Step(
-            "b", Exhibit.Grain.READS, 30, 30, List.of(3L), changes, List.of(), List.of());
+        new StepExhibit(
+            "b", StepExhibit.Grain.READS, 30, 30, List.of(3L), changes, List.of(), List.of());
     assertThat(findings(step)).extracting(Finding::kind).containsExactly("wrong-balance");
     assertThat(findings(step, reads("b", 10, 1, "7")))
         .extracting(Finding::kind)

@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static io.ledgerwatch.audit.Outcome.ABORTED;
 import static io.ledgerwatch.audit.Outcome.COMMITTED;
 import static io.ledgerwatch.audit.judge.Court.BANK;
@@ -17,9 +15,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Shown;
-import io.ledgerwatch.audit.exhibit.Exhibit.Write;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit.Shown;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit.Write;
 import io.ledgerwatch.audit.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -304,7 +304,7 @@ class ReceiptPlacementTest {
   }
 
   private static Exhibit placed(Transfer logged, Shown... copies) {
-    return new Exhibit.Placement(new TransferId(STREAM, 70), logged, List.of(copies));
+    return new PlacementExhibit(new TransferId(STREAM, 70), logged, List.of(copies));
   }
 
   private static Change slot(long own) {

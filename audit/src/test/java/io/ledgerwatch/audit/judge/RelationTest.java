@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -13,6 +11,11 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.judge.Anomaly.Blame;
 import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
@@ -58,14 +61,14 @@ class RelationTest {
       sequence = at;
       exhibit =
           switch (kind) {
-            case DAMAGED_ROW -> new Exhibit.Row(copies, account, List.of());
+            case DAMAGED_ROW -> new RowExhibit(copies, account, List.of());
             case MISSING_COMMIT, MISPLACED_COMMIT, RENUMBERED, ABORTED_COMMIT ->
-                new Exhibit.Placement(new TransferId(1, at), null, List.of());
-            case LOST_HISTORY -> loss(new Exhibit.Fork(Heartbeat.NONE, Heartbeat.NONE));
+                new PlacementExhibit(new TransferId(1, at), null, List.of());
+            case LOST_HISTORY -> loss(new LossExhibit.Fork(Heartbeat.NONE, Heartbeat.NONE));
             default ->
-                new Exhibit.Step(
+                new StepExhibit(
                     copies,
-                    Exhibit.Grain.POSITION,
+                    StepExhibit.Grain.POSITION,
                     at,
                     at,
                     List.of(),
@@ -107,14 +110,14 @@ class RelationTest {
     }
 
     Seen withNextHeartbeatAt(long own, long others) {
-      List<Exhibit.Shown> shown =
+      List<PlacementExhibit.Shown> shown =
           ALL.stream()
               .map(
                   c ->
-                      new Exhibit.Shown(
+                      new PlacementExhibit.Shown(
                           c, true, copies.contains(c) ? own : others, List.of(), List.of()))
               .toList();
-      exhibit = new Exhibit.Placement(new TransferId(1, at), null, shown);
+      exhibit = new PlacementExhibit(new TransferId(1, at), null, shown);
       return this;
     }
 
@@ -126,9 +129,9 @@ class RelationTest {
               .mapToObj(key -> new Exhibit.Change(at, key, null, "1"))
               .toList();
       exhibit =
-          new Exhibit.Step(
+          new StepExhibit(
               copies.get(0),
-              Exhibit.Grain.POSITION,
+              StepExhibit.Grain.POSITION,
               at,
               at,
               List.of(),
@@ -143,8 +146,8 @@ class RelationTest {
       return this;
     }
 
-    private static Exhibit loss(Exhibit.Fork fork) {
-      return new Exhibit.Loss(fork, null, 0, 0, 0, new Finding.Lost(1, 1, true), List.of());
+    private static Exhibit loss(LossExhibit.Fork fork) {
+      return new LossExhibit(fork, null, 0, 0, 0, new Finding.Lost(1, 1, true), List.of());
     }
 
     Event event() {
@@ -468,22 +471,22 @@ class RelationTest {
   @Test
   void withNoRowHistoryOneWrongStepOnTwoCopiesBlamesBoth() {
     Setting unlisted = new Setting(SETTING.bank(), ALL, false, false, List.of());
-    Exhibit.Peer early = new Exhibit.Peer("c", new Exhibit.Change(10, 8, "100", "103"));
+    StepExhibit.Peer early = new StepExhibit.Peer("c", new Exhibit.Change(10, 8, "100", "103"));
     List<Filing> filings = List.of(wrongCredit("a"), wrongCredit("b", early));
     assertThat(Grouping.entries(new Judge(unlisted), filings, COVERED))
         .extracting(entry -> entry.finding().copies())
         .containsExactly(List.of("a", "b"));
   }
 
-  private static Filing wrongCredit(String copy, Exhibit.Peer... peers) {
+  private static Filing wrongCredit(String copy, StepExhibit.Peer... peers) {
     List<Exhibit.Change> changes =
         List.of(
             new Exhibit.Change(10, Streams.slotKey(1, 0, 64), null, "0 7 8 3"),
             new Exhibit.Change(10, 7, "100", "97"),
             new Exhibit.Change(10, 8, "100", "90"));
     Exhibit step =
-        new Exhibit.Step(
-            copy, Exhibit.Grain.READS, 10, 10, List.of(8L), changes, List.of(peers), List.of());
+        new StepExhibit(
+            copy, StepExhibit.Grain.READS, 10, 10, List.of(8L), changes, List.of(peers), List.of());
     return new Filing(step, Check.COMMITS, Instant.EPOCH, Instant.EPOCH, List.of());
   }
 
@@ -492,8 +495,8 @@ class RelationTest {
     List<Exhibit.Change> changes =
         Stream.of(before).map(value -> new Exhibit.Change(10, 7, value, "90")).toList();
     step.exhibit =
-        new Exhibit.Step(
-            "b", Exhibit.Grain.READS, 10, 10, List.of(7L), changes, List.of(), List.of());
+        new StepExhibit(
+            "b", StepExhibit.Grain.READS, 10, 10, List.of(7L), changes, List.of(), List.of());
     return step;
   }
 

@@ -1,13 +1,14 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
-import io.ledgerwatch.audit.exhibit.Exhibit.Source;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Observation;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Source;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,7 +30,7 @@ class ReplayableEntriesTest {
                     List.of(peer("a", 0, 2, 0), peer("r", 0, 2, 12), peer("f", 0, 2, 0)),
                     receipt(1, "0 7 2"),
                     row(0, 2, 12)),
-                new Exhibit.Row(
+                new RowExhibit(
                     "f",
                     1,
                     List.of(
@@ -82,9 +83,9 @@ class ReplayableEntriesTest {
   }
 
   private static Exhibit step(
-      String copy, long at, List<Long> keys, List<Exhibit.Peer> peers, Change... changes) {
-    return new Exhibit.Step(
-        copy, Exhibit.Grain.READS, at, at, keys, List.of(changes), peers, List.of());
+      String copy, long at, List<Long> keys, List<StepExhibit.Peer> peers, Change... changes) {
+    return new StepExhibit(
+        copy, StepExhibit.Grain.READS, at, at, keys, List.of(changes), peers, List.of());
   }
 
   private static Change receipt(int sequence, String legs) {
@@ -95,8 +96,8 @@ class ReplayableEntriesTest {
     return new Change(1, account, Integer.toString(before), Integer.toString(after));
   }
 
-  private static Exhibit.Peer peer(String copy, long account, int before, int after) {
-    return new Exhibit.Peer(copy, row(account, before, after));
+  private static StepExhibit.Peer peer(String copy, long account, int before, int after) {
+    return new StepExhibit.Peer(copy, row(account, before, after));
   }
 
   private static Observation seen(Source source, long at, String value) {

@@ -1,14 +1,15 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
-import io.ledgerwatch.audit.exhibit.Exhibit.Source;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Observation;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Source;
 import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.List;
@@ -21,10 +22,10 @@ class RestoredRowsTest {
       new Judge(new Setting(new Bank(1, 8, 800, 0, 5), List.of("a", "b"), false, true));
 
   private static List<String> kindsWithTheRowSeenAt(long position) {
-    Exhibit.Fork fork = new Exhibit.Fork(new Heartbeat(9, 1, 85), new Heartbeat(5, 2, 60));
-    Exhibit loss = new Exhibit.Loss(fork, null, 0, 60, 90, new Finding.Lost(9, 9, true), List.of());
+    LossExhibit.Fork fork = new LossExhibit.Fork(new Heartbeat(9, 1, 85), new Heartbeat(5, 2, 60));
+    Exhibit loss = new LossExhibit(fork, null, 0, 60, 90, new Finding.Lost(9, 9, true), List.of());
     Exhibit row =
-        new Exhibit.Row(
+        new RowExhibit(
             "a",
             3,
             List.of(

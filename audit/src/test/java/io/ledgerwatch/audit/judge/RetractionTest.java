@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Finding;
@@ -9,6 +7,11 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.MemberRollback;
+import io.ledgerwatch.audit.exhibit.ReadsExhibit;
+import io.ledgerwatch.audit.exhibit.Retraction;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -22,7 +25,7 @@ class RetractionTest {
   private static final Judge JUDGE = new Judge(Court.PLAIN);
   private static final Transfer FIRST = Court.transfer(Outcome.COMMITTED, 51);
   private static final Exhibit LAPSE =
-      new Exhibit.Lapse(
+      new MemberRollback(
           "c",
           90,
           FIRST,
@@ -36,7 +39,7 @@ class RetractionTest {
           true,
           false);
   static final Exhibit MISREAD =
-      new Exhibit.Reads(
+      new ReadsExhibit(
           new WrongReads(
               "c",
               1,
@@ -72,9 +75,9 @@ class RetractionTest {
   @ValueSource(booleans = {true, false})
   void aRowIsDamagedOnceItHasOutlastedTheWrongReads(boolean listsCommits) {
     Judge judge = new Judge(new Setting(Court.BANK, Court.COPIES, false, listsCommits));
-    assertThat(ids(judge, row(Exhibit.Source.LATER_READ), MISREAD))
+    assertThat(ids(judge, row(RowExhibit.Source.LATER_READ), MISREAD))
         .containsExactly("wrong-read-93-c");
-    assertThat(ids(judge, row(Exhibit.Source.RECOVERED_READ), MISREAD))
+    assertThat(ids(judge, row(RowExhibit.Source.RECOVERED_READ), MISREAD))
         .containsExactly("wrong-read-93-c", "damaged-row-95-c");
   }
 
@@ -84,22 +87,25 @@ class RetractionTest {
         ReadRule.misread(
             new Setting(Court.BANK, Court.COPIES, false, false), filed(retraction("c", null)));
     assertThat(
-            Stream.of(Exhibit.Source.BEFORE, Exhibit.Source.READ, Exhibit.Source.RECOVERED_READ)
+            Stream.of(
+                    RowExhibit.Source.BEFORE,
+                    RowExhibit.Source.READ,
+                    RowExhibit.Source.RECOVERED_READ)
                 .filter(source -> isVoid.test(row(source), Court.only(row(source)))))
-        .containsExactly(Exhibit.Source.BEFORE);
+        .containsExactly(RowExhibit.Source.BEFORE);
   }
 
-  private static Exhibit row(Exhibit.Source source) {
-    return new Exhibit.Row(
+  private static Exhibit row(RowExhibit.Source source) {
+    return new RowExhibit(
         "c",
         7,
         List.of(
-            new Exhibit.Observation(Exhibit.Source.CHECKED, "c", 80, true, "100"),
-            new Exhibit.Observation(source, "c", 95, true, "101")));
+            new RowExhibit.Observation(RowExhibit.Source.CHECKED, "c", 80, true, "100"),
+            new RowExhibit.Observation(source, "c", 95, true, "101")));
   }
 
   private static Exhibit retraction(String copy, String later) {
-    return new Exhibit.Retraction(new Exhibit.Lack(copy, TransferId.of(FIRST)), later, 89, 99);
+    return new Retraction(new Exhibit.Lack(copy, TransferId.of(FIRST)), later, 89, 99);
   }
 
   private static List<Filing> filed(Exhibit exhibit) {

@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static io.ledgerwatch.audit.judge.Court.BANK;
 import static io.ledgerwatch.audit.judge.Court.COPIES;
 import static io.ledgerwatch.audit.judge.Court.accounts;
@@ -9,9 +7,12 @@ import static io.ledgerwatch.audit.judge.Court.only;
 import static io.ledgerwatch.audit.judge.Court.ruling;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
-import io.ledgerwatch.audit.exhibit.Exhibit.Source;
+import io.ledgerwatch.audit.exhibit.ListingExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Observation;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Source;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -57,9 +58,9 @@ class RowRuleTest {
     List<Observation> replaced =
         List.of(CHECKED, seen(Source.BEFORE, 29, "7"), seen(Source.AFTER, 29, "2"));
 
-    assertThat(badAt(new Exhibit.Row("b", 1, read))).isEqualTo(25);
-    assertThat(badAt(new Exhibit.Row("b", 1, read, 33L))).isEqualTo(33);
-    assertThat(badAt(new Exhibit.Row("b", 1, replaced, 33L))).isEqualTo(29);
+    assertThat(badAt(new RowExhibit("b", 1, read))).isEqualTo(25);
+    assertThat(badAt(new RowExhibit("b", 1, read, 33L))).isEqualTo(33);
+    assertThat(badAt(new RowExhibit("b", 1, replaced, 33L))).isEqualTo(29);
   }
 
   @Test
@@ -102,7 +103,7 @@ class RowRuleTest {
   @Test
   void anOpeningIsTheBankAndNoMore() {
     Observation wrong = seen(Source.OPENING, 5, "7");
-    Exhibit beyond = new Exhibit.Row("b", 100, List.of(seen(Source.OPENING, 5, "100")));
+    Exhibit beyond = new RowExhibit("b", 100, List.of(seen(Source.OPENING, 5, "100")));
 
     assertThat(ruling(row(seen(Source.OPENING, 5, "100")))).isEmpty();
     assertThat(ruling(row(wrong))).isEqualTo("BAD_OPENING [b] UNPROVEN - (0,5]");
@@ -114,8 +115,8 @@ class RowRuleTest {
   void twoListsOfOneStretchMustAgree() {
     List<Change> some = List.of(new Change(20, 1, "100", "95"));
 
-    assertThat(ruling(new Exhibit.Listing("b", 10, 30, some, some))).isEmpty();
-    assertThat(ruling(new Exhibit.Listing("b", 10, 30, some, List.of())))
+    assertThat(ruling(new ListingExhibit("b", 10, 30, some, some))).isEmpty();
+    assertThat(ruling(new ListingExhibit("b", 10, 30, some, List.of())))
         .isEqualTo("WRONG_READ [b] UNPROVEN - (10,30]");
   }
 
@@ -132,6 +133,6 @@ class RowRuleTest {
   }
 
   private static Exhibit row(Observation... observations) {
-    return new Exhibit.Row("b", 1, List.of(observations));
+    return new RowExhibit("b", 1, List.of(observations));
   }
 }

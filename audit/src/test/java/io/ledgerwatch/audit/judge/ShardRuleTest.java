@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Changes;
@@ -12,6 +10,10 @@ import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.DropsExhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.ShardLossExhibit;
 import io.ledgerwatch.audit.join.RecentReceipts;
 import io.ledgerwatch.audit.search.ShardSearch;
 import io.ledgerwatch.audit.workload.Bank;
@@ -43,7 +45,7 @@ class ShardRuleTest {
     assertThat(
             JUDGE.anomalies(
                 loss(
-                    new Exhibit.Remnant(
+                    new ShardLossExhibit.Remnant(
                         101, List.of(whole), List.of(whole.from(), whole.to(), slot(1))),
                     101)))
         .isEmpty();
@@ -52,7 +54,7 @@ class ShardRuleTest {
   @Test
   void aCopyInWhichTheShardWasNotReadIsNotBlamed() {
     keep(1, "credit", "receipt");
-    Exhibit loss = new Exhibit.ShardLoss(List.of(), damaged().get(0), 100, LOST, List.of("b"));
+    Exhibit loss = new ShardLossExhibit(List.of(), damaged().get(0), 100, LOST, List.of("b"));
 
     Finding entry = findings(SearchExtent.NONE, loss).get(0);
 
@@ -65,9 +67,11 @@ class ShardRuleTest {
     keep(1, "credit", "receipt");
     keep(2, "debit", "receipt");
     keep(3, "debit", "credit");
-    assertThat(damaged()).extracting(Exhibit.Remnant::version).containsExactly(101L, 102L, 103L);
+    assertThat(damaged())
+        .extracting(ShardLossExhibit.Remnant::version)
+        .containsExactly(101L, 102L, 103L);
     assertThat(damaged(1, 2, 3))
-        .extracting(Exhibit.Remnant::version)
+        .extracting(ShardLossExhibit.Remnant::version)
         .containsExactly(101L, 102L, 103L);
     Finding torn = findings(SearchExtent.NONE, loss(damaged().get(0), 100)).get(0);
     assertThat(torn.kind()).isEqualTo("lost-history");
@@ -101,7 +105,7 @@ class ShardRuleTest {
   void whatCameLaterIsItsEffectAndWhatCameEarlierIsNot() {
     keep(1, "debit", "receipt");
     Exhibit slots =
-        new Exhibit.Loss(
+        new LossExhibit(
             null,
             transfer(7),
             0,
@@ -109,7 +113,7 @@ class ShardRuleTest {
             190,
             LOST,
             ALL.stream().map(copy -> new Exhibit.Slot(copy, true, null)).toList());
-    Exhibit earlier = new Exhibit.Dropped("b", 0, 1, 40, 50, false);
+    Exhibit earlier = new DropsExhibit("b", 0, 1, 40, 50, false);
     assertThat(findings(SearchExtent.NONE, slots, loss(damaged().get(0), 101), earlier))
         .extracting(Finding::badAt)
         .containsExactly(50L, 101L);
@@ -133,7 +137,7 @@ class ShardRuleTest {
     }
   }
 
-  private List<Exhibit.Remnant> damaged(long... seen) {
+  private List<ShardLossExhibit.Remnant> damaged(long... seen) {
     List<RecentReceipts.Place> places =
         LongStream.of(seen)
             .mapToObj(n -> new RecentReceipts.Place(new TransferId(STREAM, n), 100 + n))
@@ -154,9 +158,9 @@ class ShardRuleTest {
         false);
   }
 
-  private static Exhibit loss(Exhibit.Remnant first, long seenThrough) {
-    return new Exhibit.ShardLoss(
-        List.of(new Exhibit.Setback("east", 99, 180)), first, seenThrough, LOST, ALL);
+  private static Exhibit loss(ShardLossExhibit.Remnant first, long seenThrough) {
+    return new ShardLossExhibit(
+        List.of(new ShardLossExhibit.Setback("east", 99, 180)), first, seenThrough, LOST, ALL);
   }
 
   private static List<Finding> findings(SearchExtent more, Exhibit... exhibits) {

@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static io.ledgerwatch.audit.judge.Court.PLAIN;
 import static io.ledgerwatch.audit.judge.Court.SLOT;
 import static io.ledgerwatch.audit.judge.Court.STREAM;
@@ -11,9 +9,12 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Shown;
-import io.ledgerwatch.audit.exhibit.Exhibit.Write;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit.Shown;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit.Write;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -26,11 +27,12 @@ class SkippedVersionTest {
 
   @Test
   void ifItSkippedWhatTheyHaveThereThatIsTheCause() {
-    Exhibit.Peer heartbeat = new Exhibit.Peer("b", new Change(50, Heartbeat.KEY, null, "2 1 40"));
+    StepExhibit.Peer heartbeat =
+        new StepExhibit.Peer("b", new Change(50, Heartbeat.KEY, null, "2 1 40"));
     Exhibit skipped =
-        new Exhibit.Step(
+        new StepExhibit(
             "a",
-            Exhibit.Grain.POSITION,
+            StepExhibit.Grain.POSITION,
             50,
             50,
             List.of(Heartbeat.KEY),
@@ -84,7 +86,7 @@ class SkippedVersionTest {
   }
 
   private static Exhibit placed(Transfer transfer, Shown... copies) {
-    return new Exhibit.Placement(TransferId.of(transfer), transfer, List.of(copies));
+    return new PlacementExhibit(TransferId.of(transfer), transfer, List.of(copies));
   }
 
   private static Shown has(String copy, long heartbeatAt, Transfer transfer, long at) {

@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Check;
@@ -12,10 +10,15 @@ import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
-import io.ledgerwatch.audit.exhibit.Exhibit.Shown;
-import io.ledgerwatch.audit.exhibit.Exhibit.Source;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit.Shown;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Observation;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Source;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.List;
@@ -36,8 +39,15 @@ class SlotEffectsTest {
   void aFeeThatNoCopyCreditsIsToldByItsAccount() {
     Change receipt = new Change(9, Streams.slotKey(1, 0, 64), null, "0 3 4 5 1 2");
     Exhibit step =
-        new Exhibit.Step(
-            "a", Exhibit.Grain.POSITION, 9, 9, List.of(1L), List.of(receipt), List.of(), List.of());
+        new StepExhibit(
+            "a",
+            StepExhibit.Grain.POSITION,
+            9,
+            9,
+            List.of(1L),
+            List.of(receipt),
+            List.of(),
+            List.of());
 
     assertThat(Explanation.of(findings(step).get(0))).contains("Account 1 was not written.");
   }
@@ -52,9 +62,9 @@ class SlotEffectsTest {
   private static void assertLacksOnlyItsReceipt(Transfer sent, List<Change> legs) {
     List<Long> keys = sent.accounts();
     Exhibit step =
-        new Exhibit.Step("a", Exhibit.Grain.POSITION, 9, 9, keys, legs, List.of(), List.of());
+        new StepExhibit("a", StepExhibit.Grain.POSITION, 9, 9, keys, legs, List.of(), List.of());
     Exhibit loss =
-        new Exhibit.Loss(
+        new LossExhibit(
             null,
             sent,
             9,
@@ -74,15 +84,15 @@ class SlotEffectsTest {
   void aSkipOnTwoFollowersIsOneEntryThoughOneOfThemIsRolledBackWrongly() {
     Change slot = new Change(9, Streams.slotKey(1, 0, 64), null, SENT.receipt().text());
     Exhibit skip =
-        new Exhibit.Placement(
+        new PlacementExhibit(
             TransferId.of(SENT),
             SENT,
             List.of(
-                new Shown("a", true, 10, List.of(new Exhibit.Write(9, 9, slot)), LEGS),
+                new Shown("a", true, 10, List.of(new PlacementExhibit.Write(9, 9, slot)), LEGS),
                 new Shown("own", false, 10, List.of(), List.of()),
                 new Shown("borrower", false, 10, List.of(), List.of())));
     Exhibit row =
-        new Exhibit.Row(
+        new RowExhibit(
             "borrower",
             4,
             List.of(

@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static io.ledgerwatch.audit.Outcome.COMMITTED;
 import static io.ledgerwatch.audit.Outcome.UNKNOWN;
 import static io.ledgerwatch.audit.judge.Court.MARKER;
@@ -16,9 +14,11 @@ import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Grain;
-import io.ledgerwatch.audit.exhibit.Exhibit.Peer;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit.Grain;
+import io.ledgerwatch.audit.exhibit.StepExhibit.Peer;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.audit.workload.Terms;
 import java.util.List;
@@ -181,13 +181,13 @@ class StepRuleTest {
 
   @Test
   void aLegThatOnlyAPeerListsIsMissingOnceTheRowHasBeenRead() {
-    Exhibit.Step listed = (Exhibit.Step) beside(Grain.POSITION, CREDIT, RECEIPT, DEBIT);
+    StepExhibit listed = (StepExhibit) beside(Grain.POSITION, CREDIT, RECEIPT, DEBIT);
 
     assertThat(only(listed.holding(List.of(row(2, "100", "100")))).blame())
         .isEqualTo(Anomaly.Blame.OWN);
     assertThat(only(listed.holding(List.of(row(3, "100", "100")))).blame())
         .isEqualTo(Anomaly.Blame.UNREAD);
-    assertThat(only(((Exhibit.Step) step(RECEIPT, DEBIT)).holding(List.of())).blame())
+    assertThat(only(((StepExhibit) step(RECEIPT, DEBIT)).holding(List.of())).blame())
         .isEqualTo(Anomaly.Blame.OWN);
   }
 
@@ -254,6 +254,6 @@ class StepRuleTest {
   private static Exhibit at(
       Grain grain, long position, List<Peer> peers, List<Transfer> logged, Change... changes) {
     List<Long> keys = List.of(0L, 1L, 2L, 3L, SLOT, MARKER);
-    return new Exhibit.Step("b", grain, position, 50, keys, List.of(changes), peers, logged);
+    return new StepExhibit("b", grain, position, 50, keys, List.of(changes), peers, logged);
   }
 }

@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Snapshots;
@@ -10,6 +8,9 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.evidence.Evidence;
 import io.ledgerwatch.audit.evidence.Replay;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.PathsExhibit;
+import io.ledgerwatch.audit.exhibit.SumExhibit;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 class SumRuleTest {
   private static Exhibit sum(String copy, long accounts, String sum, long after, long through) {
-    return new Exhibit.Sum(copy, "select\033", 0, accounts, sum, after, through);
+    return new SumExhibit(copy, "select\033", 0, accounts, sum, after, through);
   }
 
   /** Each must replay from its own evidence. */
@@ -71,7 +72,7 @@ class SumRuleTest {
 
   @Test
   void aSumLeavesAnEarlierFaultsEntryAsItWas() throws Exception {
-    Exhibit damage = new Exhibit.Paths("b", 40, 50, List.of(new Snapshots.Mismatch(1, "5", "6")));
+    Exhibit damage = new PathsExhibit("b", 40, 50, List.of(new Snapshots.Mismatch(1, "5", "6")));
 
     assertThat(findings(damage, sum("a", 100, "1", 30, 41))).isEqualTo(findings(damage));
     assertThat(findings(damage, sum("a", 100, "1", 30, 40)))

@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static io.ledgerwatch.audit.judge.Court.BANK;
 import static io.ledgerwatch.audit.judge.Court.COPIES;
 import static io.ledgerwatch.audit.judge.Court.MARKER;
@@ -18,8 +16,19 @@ import io.ledgerwatch.api.Snapshots.Mismatch;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
+import io.ledgerwatch.audit.exhibit.DropsExhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Grain;
+import io.ledgerwatch.audit.exhibit.ListingExhibit;
+import io.ledgerwatch.audit.exhibit.NumberingExhibit;
+import io.ledgerwatch.audit.exhibit.PathsExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.ReadsExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.SlotsExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit.Grain;
+import io.ledgerwatch.audit.exhibit.StoredRowExhibit;
 import io.ledgerwatch.audit.workload.Workload;
 import java.util.List;
 import java.util.Map;
@@ -42,20 +51,20 @@ class TwoAnswersTest {
 
   @Test
   void aFollowersCountOfWhatItLeftOutMustNotRise() {
-    assertThat(ruling(new Exhibit.Dropped("b", 3, 3, 40, 60, false))).isEmpty();
-    assertThat(ruling(new Exhibit.Dropped("b", 3, 4, 40, 60, false)))
+    assertThat(ruling(new DropsExhibit("b", 3, 3, 40, 60, false))).isEmpty();
+    assertThat(ruling(new DropsExhibit("b", 3, 4, 40, 60, false)))
         .isEqualTo("MISSING_LEG [b] UNPROVEN - (40,60]");
   }
 
   @Test
   void thatCountFollowsFromAStoredFaultAndExplainsAWrongRead() {
-    Event dropped = event(new Exhibit.Dropped("b", 3, 4, 40, 60, false));
+    Event dropped = event(new DropsExhibit("b", 3, 4, 40, 60, false));
     Event damage = event(paths(new Mismatch(1, "100", "7")));
 
     assertThat(DropRule.explains(damage, dropped)).isTrue();
     assertThat(DropRule.explains(dropped, dropped)).isFalse();
     assertThat(DropRule.explains(dropped, damage)).isFalse();
-    assertThat(DropRule.explains(dropped, event(new Exhibit.Dropped("b", 4, 5, 60, 70, false))))
+    assertThat(DropRule.explains(dropped, event(new DropsExhibit("b", 4, 5, 60, 70, false))))
         .isFalse();
     assertThat(DropRule.explains(dropped, event(reads("b", 50)))).isTrue();
     assertThat(DropRule.explains(event(reads("b", 50)), dropped)).isFalse();
@@ -97,8 +106,8 @@ class TwoAnswersTest {
 
   @Test
   void theSlotsFingerprintFollowsFromTheCommits() {
-    assertThat(ruling(new Exhibit.Slots("b", 1, 1, 40, 60))).isEmpty();
-    assertThat(ruling(new Exhibit.Slots("b", 1, 2, 40, 60)))
+    assertThat(ruling(new SlotsExhibit("b", 1, 1, 40, 60))).isEmpty();
+    assertThat(ruling(new SlotsExhibit("b", 1, 2, 40, 60)))
         .isEqualTo("DAMAGED_ROW [b] UNPROVEN - (40,60]");
   }
 
@@ -130,7 +139,7 @@ class TwoAnswersTest {
   @Test
   void whatWasWorkedOutFromTheReadsOfACopyThatMisreadsIsVoid() {
     Setting byReads = new Setting(BANK, COPIES, false, false);
-    Exhibit placement = new Exhibit.Placement(new TransferId(STREAM, 70), null, List.of());
+    Exhibit placement = new PlacementExhibit(new TransferId(STREAM, 70), null, List.of());
 
     assertThat(isVoid(byReads, step("b", Grain.READS), "b")).isTrue();
     assertThat(isVoid(byReads, step("c", Grain.READS), "c")).isFalse();
@@ -145,9 +154,9 @@ class TwoAnswersTest {
   @Test
   void aSecondListTakesBackWhatRestsOnTheFirst() {
     Exhibit list =
-        new Exhibit.Listing("b", 40, 60, List.of(new Change(50, 1, "100", "95")), List.of());
+        new ListingExhibit("b", 40, 60, List.of(new Change(50, 1, "100", "95")), List.of());
     Exhibit step = step("b", Grain.POSITION);
-    Exhibit placement = new Exhibit.Placement(new TransferId(STREAM, 70), null, List.of());
+    Exhibit placement = new PlacementExhibit(new TransferId(STREAM, 70), null, List.of());
 
     assertThat(ReadRule.takesBack(list, step, only(reads("b", 50)))).isTrue();
     assertThat(ReadRule.takesBack(list, placement, only(reads("b", 60)))).isTrue();
@@ -155,9 +164,9 @@ class TwoAnswersTest {
     assertThat(ReadRule.takesBack(list, step, only(reads("b", 61)))).isFalse();
     assertThat(ReadRule.takesBack(list, step, only(reads("c", 50)))).isFalse();
     assertThat(ReadRule.takesBack(list, paths(), only(reads("b", 50)))).isFalse();
-    assertThat(ReadRule.takesBack(list, new Exhibit.Row("b", 1, List.of()), only(reads("b", 70))))
+    assertThat(ReadRule.takesBack(list, new RowExhibit("b", 1, List.of()), only(reads("b", 70))))
         .isTrue();
-    assertThat(ReadRule.takesBack(list, new Exhibit.Row("b", 2, List.of()), only(reads("b", 50))))
+    assertThat(ReadRule.takesBack(list, new RowExhibit("b", 2, List.of()), only(reads("b", 50))))
         .isFalse();
   }
 
@@ -171,20 +180,20 @@ class TwoAnswersTest {
   }
 
   private static Exhibit step(String copy, Grain grain) {
-    return new Exhibit.Step(copy, grain, 50, 50, List.of(), List.of(), List.of(), List.of());
+    return new StepExhibit(copy, grain, 50, 50, List.of(), List.of(), List.of(), List.of());
   }
 
   private static Exhibit paths(Mismatch... rows) {
-    return new Exhibit.Paths("b", 40, 60, List.of(rows));
+    return new PathsExhibit("b", 40, 60, List.of(rows));
   }
 
   private static Exhibit numbering(Map<String, Long> positions) {
-    return new Exhibit.Numbering(new Heartbeat(3, 1, 20), 40, positions);
+    return new NumberingExhibit(new Heartbeat(3, 1, 20), 40, positions);
   }
 
   private static Exhibit stored(
       long key, String held, boolean lasted, String witness, String witnessed) {
-    return new Exhibit.Stored("b", key, held, lasted, witness, witnessed, 40, 60);
+    return new StoredRowExhibit("b", key, held, lasted, witness, witnessed, 40, 60);
   }
 
   private static Exhibit reads(String copy, long at) {
@@ -192,6 +201,6 @@ class TwoAnswersTest {
   }
 
   private static Exhibit reads(String copy, long at, WrongReads.Row... rows) {
-    return new Exhibit.Reads(new WrongReads(copy, 1, 0, List.of(rows)), at - 1, at);
+    return new ReadsExhibit(new WrongReads(copy, 1, 0, List.of(rows)), at - 1, at);
   }
 }

@@ -1,12 +1,12 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
 import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.List;
@@ -31,9 +31,9 @@ class TwoForksTest {
   }
 
   private static Filing loss(Heartbeat builtOn, long transfers) {
-    Exhibit.Fork fork = new Exhibit.Fork(new Heartbeat(38, 3, 249), builtOn);
+    LossExhibit.Fork fork = new LossExhibit.Fork(new Heartbeat(38, 3, 249), builtOn);
     Finding.Lost lost = new Finding.Lost(transfers, transfers, false);
-    Exhibit loss = new Exhibit.Loss(fork, null, 0, builtOn.floor(), 400, lost, List.of());
+    Exhibit loss = new LossExhibit(fork, null, 0, builtOn.floor(), 400, lost, List.of());
     return new Filing(loss, Check.HEARTBEAT, Instant.EPOCH, Instant.EPOCH, List.of());
   }
 }

@@ -1,13 +1,13 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.List;
@@ -23,17 +23,17 @@ class UnlistedLegTest {
   private static final SearchExtent READ = SearchExtent.through(ALL, 60);
   private static final SearchExtent B_IS_AWAY =
       new SearchExtent(Map.of("a", 60L, "b", 40L), List.of(), 60L);
-  private static final Exhibit.Step STEP =
-      new Exhibit.Step(
+  private static final StepExhibit STEP =
+      new StepExhibit(
           "b",
-          Exhibit.Grain.POSITION,
+          StepExhibit.Grain.POSITION,
           51,
           51,
           List.of(3L),
           List.of(
               new Change(51, 4, "100", "105"),
               new Change(51, Streams.slotKey(1, 0, 64), null, "0 3 4 5")),
-          List.of(new Exhibit.Peer("a", new Change(51, 3, "100", "95"))),
+          List.of(new StepExhibit.Peer("a", new Change(51, 3, "100", "95"))),
           List.of());
 
   @Test
@@ -69,9 +69,9 @@ class UnlistedLegTest {
 
   private static int entriesAfterAnEditOf(long account) {
     Exhibit edit =
-        new Exhibit.Step(
+        new StepExhibit(
             "b",
-            Exhibit.Grain.POSITION,
+            StepExhibit.Grain.POSITION,
             45,
             45,
             List.of(account),

@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Check;
@@ -9,9 +7,11 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Grain;
-import io.ledgerwatch.audit.exhibit.Exhibit.Peer;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit.Grain;
+import io.ledgerwatch.audit.exhibit.StepExhibit.Peer;
 import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.List;
@@ -45,7 +45,7 @@ class UnplacedStepTest {
     Judge judge =
         new Judge(new Setting(new Bank(1, 99, 9900, 0, 5), ALL, false, grain != Grain.READS));
     Exhibit step =
-        new Exhibit.Step(
+        new StepExhibit(
             "c",
             grain,
             108,

@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static io.ledgerwatch.audit.judge.Court.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +7,9 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -18,14 +18,15 @@ class UnplacedTransferTest {
   @Test
   void whatTheFirstMemberSkippedMayLieAnywhereInItsWindow() {
     Transfer skipped = Court.transfer(Outcome.COMMITTED, 0);
-    Exhibit.Write write = new Exhibit.Write(41, 700, new Change(700, Court.SLOT, null, "70 1 2 5"));
+    PlacementExhibit.Write write =
+        new PlacementExhibit.Write(41, 700, new Change(700, Court.SLOT, null, "70 1 2 5"));
     Exhibit exhibit =
-        new Exhibit.Placement(
+        new PlacementExhibit(
             TransferId.of(skipped),
             skipped,
             List.of(
-                new Exhibit.Shown("a", false, 60, List.of(), List.of()),
-                new Exhibit.Shown("b", false, 800, List.of(write), List.of())));
+                new PlacementExhibit.Shown("a", false, 60, List.of(), List.of()),
+                new PlacementExhibit.Shown("b", false, 800, List.of(write), List.of())));
 
     Finding entry =
         Grouping.entries(

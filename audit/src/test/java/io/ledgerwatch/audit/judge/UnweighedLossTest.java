@@ -1,13 +1,13 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
 import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.List;
@@ -19,8 +19,8 @@ class UnweighedLossTest {
   private static final List<String> ALL = List.of("a", "b");
   private static final Judge JUDGE =
       new Judge(new Setting(new Bank(1, 99, 9900, 0, 5), ALL, false, true));
-  private static final Exhibit.Loss LOSS =
-      new Exhibit.Loss(
+  private static final LossExhibit LOSS =
+      new LossExhibit(
           null,
           new Transfer(1, 0, 3, 4, 5, Outcome.COMMITTED, 181, false),
           181,

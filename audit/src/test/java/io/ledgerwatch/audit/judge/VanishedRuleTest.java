@@ -1,11 +1,11 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static io.ledgerwatch.audit.judge.Court.ruling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.VanishedExhibit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +49,7 @@ class VanishedRuleTest {
 
   private static Exhibit gone(
       Outcome outcome, boolean isTheFirst, long reached, long passed, long witnessReached) {
-    return new Exhibit.Vanished(
+    return new VanishedExhibit(
         "c",
         Court.transfer(outcome, 50),
         50,

@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-
 import static io.ledgerwatch.audit.Outcome.COMMITTED;
 import static io.ledgerwatch.audit.Outcome.UNKNOWN;
 import static io.ledgerwatch.audit.judge.Court.COPIES;
@@ -15,7 +13,11 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Transfer;
-import io.ledgerwatch.audit.exhibit.Exhibit.Side;
+import io.ledgerwatch.audit.exhibit.BranchExhibit;
+import io.ledgerwatch.audit.exhibit.BranchExhibit.Side;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.MemberRollback;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +29,7 @@ class WentBackTest {
   private static final Transfer OTHER = new Transfer(STREAM, 71, 1, 2, 5, COMMITTED, 55, false);
   private static final Map<String, Long> ON_B = Map.of("a", 7L, "b", 71L);
   private static final Exhibit LOSS =
-      new Exhibit.Loss(null, FIRST, 50, 40, 60, lost(true), List.of());
+      new LossExhibit(null, FIRST, 50, 40, 60, lost(true), List.of());
 
   private Transfer first = FIRST;
   private long position = 50;
@@ -102,14 +104,14 @@ class WentBackTest {
   @Test
   void withNoSuchMemberLossesStand() {
     List<Map.Entry<Anomaly, Filing>> all = new ArrayList<>(List.of(branch("b", 4)));
-    LapseRule.apply(all);
+    MemberRollbackRule.apply(all);
 
     assertThat(all).hasSize(1);
   }
 
   private List<String> left(Map.Entry<Anomaly, Filing> other) {
     List<Map.Entry<Anomaly, Filing>> all = new ArrayList<>(List.of(entry(lapse()), other));
-    LapseRule.apply(all);
+    MemberRollbackRule.apply(all);
     return all.stream().map(entry -> entry.getValue().exhibit().subject()).toList();
   }
 
@@ -146,12 +148,12 @@ class WentBackTest {
                         false))
             .toList();
     return entry(
-        new Exhibit.Branch(
+        new BranchExhibit(
             copy, members, 40, 50, FIRST, null, sides, lost(true), 0, null, null, true, null));
   }
 
   private Exhibit lapse() {
-    return new Exhibit.Lapse(
+    return new MemberRollback(
         "a",
         60,
         first,

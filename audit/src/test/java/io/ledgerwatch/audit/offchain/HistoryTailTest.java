@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.exhibit.CopyStateMismatch;
 import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.audit.workload.Bank;
@@ -25,15 +27,17 @@ class HistoryTailTest {
 
   @Test
   void theLegIsMissingIfItsAccountIsWrongNow() {
-    List<Exhibit.Balance> wrong = List.of(new Exhibit.Balance(3, "100", -5, "100"));
+    List<CopyStateMismatch.Balance> wrong =
+        List.of(new CopyStateMismatch.Balance(3, "100", -5, "100"));
     assertThat(TAIL.wrongSteps(JUDGE, "b", own -> own, wrong))
-        .extracting(Exhibit.Step::commit)
+        .extracting(StepExhibit::commit)
         .containsExactly(51L);
   }
 
   @Test
   void otherwiseTheRowHadThatBalanceAlready() {
-    List<Exhibit.Balance> wrong = List.of(new Exhibit.Balance(9, "100", 0, "70"));
+    List<CopyStateMismatch.Balance> wrong =
+        List.of(new CopyStateMismatch.Balance(9, "100", 0, "70"));
     assertThat(TAIL.wrongSteps(JUDGE, "b", own -> own, wrong)).isEmpty();
   }
 

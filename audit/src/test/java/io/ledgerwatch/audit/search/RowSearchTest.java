@@ -2,9 +2,9 @@ package io.ledgerwatch.audit.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.exhibit.Exhibit;
-import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
-import io.ledgerwatch.audit.exhibit.Exhibit.Source;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Observation;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Source;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.audit.workload.Bank;
@@ -25,7 +25,7 @@ class RowSearchTest {
                 false,
                 true,
                 List.of("sink")));
-    Exhibit.Row row = new Exhibit.Row(copy, 7, List.of(seen(Source.CHECKED, copy, 10, 100)));
+    RowExhibit row = new RowExhibit(copy, 7, List.of(seen(Source.CHECKED, copy, 10, 100)));
     for (int at = 20, was = 100; at <= 50; at += 10, was--) {
       row =
           RowSearch.extend(

@@ -2,8 +2,8 @@ package io.ledgerwatch.cli.fault;
 
 import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Effect;
-import io.ledgerwatch.harness.facts.Deed;
-import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.FaultRecord;
+import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.report.AppliedFault;
 import java.io.IOException;
 import java.util.HashSet;
@@ -21,7 +21,7 @@ final class CommandVictim implements Victim {
   private static final Logger LOG = LoggerFactory.getLogger(CommandVictim.class);
 
   private final StoreCommands commands;
-  private final DeedBook book;
+  private final FaultRecordBook book;
   private final StoreCommands.Target target;
 
   /** The faults to undo, by their commands. */
@@ -30,7 +30,7 @@ final class CommandVictim implements Victim {
   /** The commands that have put it in a state which, as far as is known, it is still in. */
   private final Set<String> holding = new HashSet<>();
 
-  CommandVictim(StoreCommands commands, DeedBook book, StoreCommands.Target target) {
+  CommandVictim(StoreCommands commands, FaultRecordBook book, StoreCommands.Target target) {
     this.commands = commands;
     this.book = book;
     this.target = target;
@@ -54,9 +54,9 @@ final class CommandVictim implements Victim {
     StoreCommands.Prelude writeDown =
         () -> {
           commands.requireGoingOn();
-          Deed deed = episode.deed(target.node(), commands.nowMillis());
+          FaultRecord deed = episode.deed(target.node(), commands.nowMillis());
           commands.owe(effect.undoCommand(), target);
-          book.intend(commands.has(effect.undoCommand()) ? deed.with(Deed.Undo.OWED) : deed);
+          book.intend(commands.has(effect.undoCommand()) ? deed.with(FaultRecord.Undo.OWED) : deed);
           applied.put(effect.command(), effect);
         };
     if (holding.contains(effect.command())) {
@@ -85,7 +85,7 @@ final class CommandVictim implements Victim {
    */
   @Override
   public void release(List<Episode> inForce) throws IOException {
-    for (Deed deed : owed()) {
+    for (FaultRecord deed : owed()) {
       Effect effect = commands.effect(deed);
       applied.putIfAbsent(effect.command(), effect);
     }
@@ -116,16 +116,16 @@ final class CommandVictim implements Victim {
   /** A signal from a terminal also ends the command that is running, so each has a second try. */
   @Override
   public void abandon() throws IOException {
-    List<Deed> left = owed();
+    List<FaultRecord> left = owed();
     try {
       release(List.of());
     } catch (IOException first) {
       release(List.of());
     } finally {
       long now = System.currentTimeMillis();
-      List<Integer> still = owed().stream().map(Deed::number).toList();
+      List<Integer> still = owed().stream().map(FaultRecord::number).toList();
       book.keep(
-          Deeds.of(
+          FaultRecords.of(
               left.stream()
                   .filter(deed -> !still.contains(deed.number()))
                   .map(deed -> deed.endedAt(deed.atMillis() + now - deed.wallMillis()))
@@ -155,7 +155,7 @@ final class CommandVictim implements Victim {
         "LEDGERWATCH_MILLIS", Long.toString(episode.effect().amount().toMillis()));
   }
 
-  private List<Deed> owed() {
+  private List<FaultRecord> owed() {
     return book.known().inForce().stream()
         .filter(deed -> deed.node().equals(target.node()))
         .toList();
@@ -168,10 +168,10 @@ final class CommandVictim implements Victim {
     if (applied.values().removeIf(which)) {
       holding.retainAll(applied.keySet());
       book.keep(
-          Deeds.of(
+          FaultRecords.of(
               owed().stream()
                   .filter(deed -> which.test(commands.effect(deed)))
-                  .map(deed -> deed.with(Deed.Undo.DONE))
+                  .map(deed -> deed.with(FaultRecord.Undo.DONE))
                   .toList()));
     }
   }

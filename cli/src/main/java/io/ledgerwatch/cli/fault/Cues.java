@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Cues {
   private final Plan plan;
   private final Schedule schedule;
-  private final Vigils vigils;
+  private final StoreStateWaits vigils;
   private final Consumer<Reason> unwell;
   private final Set<Integer> struck = new HashSet<>();
 
@@ -26,11 +26,11 @@ final class Cues {
    */
   private final Deque<Integer> ahead = new ArrayDeque<>();
 
-  private @Nullable Vigil vigil;
+  private @Nullable StoreStateWait vigil;
   private long waitsSinceMillis;
   private boolean abandoned;
 
-  Cues(Plan plan, Schedule schedule, Vigils vigils, Consumer<Reason> unwell) {
+  Cues(Plan plan, Schedule schedule, StoreStateWaits vigils, Consumer<Reason> unwell) {
     this.plan = plan;
     this.schedule = schedule;
     this.vigils = vigils;
@@ -53,7 +53,7 @@ final class Cues {
    * Goes on after the faults that an earlier launcher has applied. One that it left in force keeps
    * its time, so that the schedule gives it again, to be ended.
    */
-  void takeUp(DeedBook book, long nowMillis) {
+  void takeUp(FaultRecordBook book, long nowMillis) {
     List<Integer> applied = book.known().applied();
     applied.forEach(index -> struck(index, nowMillis));
     for (int index : applied) {

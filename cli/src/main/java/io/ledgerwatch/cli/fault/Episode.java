@@ -3,7 +3,7 @@ package io.ledgerwatch.cli.fault;
 import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.plan.Plan;
-import io.ledgerwatch.harness.facts.Deed;
+import io.ledgerwatch.harness.facts.FaultRecord;
 import java.util.List;
 
 /**
@@ -33,8 +33,8 @@ record Episode(
   }
 
   /** The record of it on one node, begun now. */
-  Deed deed(String node, long nowMillis) {
-    return Deed.begun(index, number, node, nowMillis, System.currentTimeMillis());
+  FaultRecord deed(String node, long nowMillis) {
+    return FaultRecord.begun(index, number, node, nowMillis, System.currentTimeMillis());
   }
 
   /** It lasts as long as planned, though it begins late. */

@@ -3,8 +3,8 @@ package io.ledgerwatch.cli.fault;
 import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.harness.facts.Application;
-import io.ledgerwatch.harness.facts.Deed;
-import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.FaultRecord;
+import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.report.AppliedFault;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 /** Every deed and application that is known, and the report's faults that follow from them. */
 final class FaultHistory {
   private final Plan plan;
-  private final Map<Integer, Map<String, Deed>> byNumber = new HashMap<>();
+  private final Map<Integer, Map<String, FaultRecord>> byNumber = new HashMap<>();
   private final Map<Integer, Application> heard = new HashMap<>();
   private final Set<Integer> changed = new LinkedHashSet<>();
 
@@ -30,8 +30,8 @@ final class FaultHistory {
   }
 
   /** Gives the deeds and the applications of which more is known now. */
-  Deeds add(Deeds record) {
-    return new Deeds(
+  FaultRecords add(FaultRecords record) {
+    return new FaultRecords(
         add(record.deeds()), hear(record.applications()), List.of(), List.of(), List.of(), 0);
   }
 
@@ -48,13 +48,13 @@ final class FaultHistory {
     return news;
   }
 
-  private List<Deed> add(List<Deed> deeds) {
-    List<Deed> news = new ArrayList<>();
-    for (Deed deed : deeds) {
-      Map<String, Deed> nodes =
+  private List<FaultRecord> add(List<FaultRecord> deeds) {
+    List<FaultRecord> news = new ArrayList<>();
+    for (FaultRecord deed : deeds) {
+      Map<String, FaultRecord> nodes =
           byNumber.computeIfAbsent(deed.number(), any -> new LinkedHashMap<>());
-      Deed before = nodes.get(deed.node());
-      Deed now = before == null ? deed : before.merge(deed);
+      FaultRecord before = nodes.get(deed.node());
+      FaultRecord now = before == null ? deed : before.merge(deed);
       boolean wasApplied = before != null && before.applied();
       if (now.applied() && !wasApplied) {
         // The report lists the nodes in the order in which they were counted.
@@ -71,17 +71,17 @@ final class FaultHistory {
     return news;
   }
 
-  Map<String, Deed> of(int number) {
-    Map<String, Deed> deeds = new LinkedHashMap<>(byNumber.getOrDefault(number, Map.of()));
+  Map<String, FaultRecord> of(int number) {
+    Map<String, FaultRecord> deeds = new LinkedHashMap<>(byNumber.getOrDefault(number, Map.of()));
     Stream.ofNullable(heard.get(number))
         .flatMap(application -> application.deeds().stream())
-        .forEach(deed -> deeds.merge(deed.node(), deed, Deed::merge));
+        .forEach(deed -> deeds.merge(deed.node(), deed, FaultRecord::merge));
     return deeds;
   }
 
   void tellChanges(Consumer<AppliedFault> listener) {
     for (int number : changed) {
-      List<Deed> hits = of(number).values().stream().filter(Deed::applied).toList();
+      List<FaultRecord> hits = of(number).values().stream().filter(FaultRecord::applied).toList();
       if (!hits.isEmpty()) {
         listener.accept(fault(hits));
       }
@@ -89,18 +89,18 @@ final class FaultHistory {
     changed.clear();
   }
 
-  private AppliedFault fault(List<Deed> hits) {
+  private AppliedFault fault(List<FaultRecord> hits) {
     Effect effect = plan.faults().get(hits.get(0).fault()).effect();
     Stream<String> details =
         hits.stream()
             .filter(hit -> !hit.detail().isEmpty())
             .map(hit -> hit.node() + ": " + hit.detail());
-    List<Long> ends = hits.stream().map(Deed::untilMillis).filter(Objects::nonNull).toList();
+    List<Long> ends = hits.stream().map(FaultRecord::untilMillis).filter(Objects::nonNull).toList();
     return new AppliedFault(
         hits.get(0).number(),
         effect.verb(),
-        hits.stream().map(Deed::node).toList(),
-        hits.stream().mapToLong(Deed::atMillis).min().orElseThrow(),
+        hits.stream().map(FaultRecord::node).toList(),
+        hits.stream().mapToLong(FaultRecord::atMillis).min().orElseThrow(),
         ends.size() < hits.size() ? null : ends.stream().max(Long::compare).orElseThrow(),
         Stream.concat(Stream.of(effect.detail()), details)
             .filter(text -> !text.isEmpty())

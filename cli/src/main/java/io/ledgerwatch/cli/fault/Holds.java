@@ -11,21 +11,21 @@ import java.util.function.BiConsumer;
 
 /** Tells when each fault that has an {@code until} is over. One thread uses it. */
 final class Holds {
-  private final Vigils vigils;
+  private final StoreStateWaits vigils;
   private final BiConsumer<Episode, String> ranOut;
 
   /** By episode, who led the store when it struck. */
-  private final Map<Integer, Vigils.Deposed> deposed = new HashMap<>();
+  private final Map<Integer, StoreStateWaits.Deposed> deposed = new HashMap<>();
 
-  private final Map<Integer, Vigil> waits = new HashMap<>();
+  private final Map<Integer, StoreStateWait> waits = new HashMap<>();
 
   /** {@code ranOut} is told of each fault that ends for lack of time, in a few words. */
-  Holds(Vigils vigils, BiConsumer<Episode, String> ranOut) {
+  Holds(StoreStateWaits vigils, BiConsumer<Episode, String> ranOut) {
     this.vigils = vigils;
     this.ranOut = ranOut;
   }
 
-  void strikes(Episode episode, Vigils.Deposed leader) {
+  void strikes(Episode episode, StoreStateWaits.Deposed leader) {
     if (episode.fault().until() == Plan.Until.LEADER_CHANGED) {
       deposed.put(episode.number(), leader);
     }
@@ -34,7 +34,7 @@ final class Holds {
   /** For one that has taken effect. It says yes only once. */
   boolean isOver(Episode episode, long nowMillis, long committedMillis, boolean timeIsUp) {
     Plan.Until until = Objects.requireNonNull(episode.fault().until());
-    Vigil vigil =
+    StoreStateWait vigil =
         waits.computeIfAbsent(
             episode.number(),
             number ->
@@ -44,7 +44,8 @@ final class Holds {
                     : vigils.forSuccessorOf(
                         Objects.requireNonNullElse(
                             deposed.remove(number),
-                            new Vigils.Deposed(episode.nodes().get(0), Optional.empty()))));
+                            new StoreStateWaits.Deposed(
+                                episode.nodes().get(0), Optional.empty()))));
     if (!vigil.isOver(nowMillis, committedMillis)) {
       if (!timeIsUp || vigil.lack().isEmpty()) {
         return false;

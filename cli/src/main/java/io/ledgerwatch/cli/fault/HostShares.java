@@ -3,8 +3,8 @@ package io.ledgerwatch.cli.fault;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.harness.facts.Application;
-import io.ledgerwatch.harness.facts.Deed;
-import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.FaultRecord;
+import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.report.Words;
 import java.util.List;
@@ -26,16 +26,16 @@ final class HostShares {
   private HostShares() {}
 
   /** By the index of the fault, a sentence on the first share of it that is missing. */
-  static Map<Integer, String> missing(Plan plan, Deeds deeds, RunClock clock) {
+  static Map<Integer, String> missing(Plan plan, FaultRecords deeds, RunClock clock) {
     Map<Integer, String> missing = new TreeMap<>();
     Plan.Fleet fleet = plan.fleet();
-    if (fleet == null || !deeds.steps().contains(Deeds.Step.SKIPS_ARE_TOLD)) {
+    if (fleet == null || !deeds.steps().contains(FaultRecords.Step.SKIPS_ARE_TOLD)) {
       return missing;
     }
     long through =
         scheduledMillis(clock) - SLACK_MILLIS - SLACK_MILLIS_PER_HOST * fleet.hosts().size();
     long forgotten = deeds.forgottenThroughMillis();
-    Map<Integer, List<Deed>> byNumber =
+    Map<Integer, List<FaultRecord>> byNumber =
         deeds.applications().stream()
             .collect(Collectors.toMap(Application::number, Application::deeds));
     for (Episode episode :
@@ -44,8 +44,8 @@ final class HostShares {
           && (episode.atMillis() <= forgotten || episode.fault().until() != null)) {
         continue;
       }
-      List<Deed> told = byNumber.getOrDefault(episode.number(), List.of());
-      Set<String> begun = told.stream().map(Deed::node).collect(Collectors.toSet());
+      List<FaultRecord> told = byNumber.getOrDefault(episode.number(), List.of());
+      Set<String> begun = told.stream().map(FaultRecord::node).collect(Collectors.toSet());
       List<String> untouched =
           episode.nodes().stream().filter(node -> !begun.contains(node)).toList();
       long length = episode.untilMillis() - episode.atMillis();
@@ -53,9 +53,11 @@ final class HostShares {
           told.stream()
               .filter(
                   deed ->
-                      deed.applied() && deed.untilMillis() == null && deed.undo() == Deed.Undo.NONE)
+                      deed.applied()
+                          && deed.untilMillis() == null
+                          && deed.undo() == FaultRecord.Undo.NONE)
               .filter(deed -> length <= through - deed.atMillis())
-              .map(Deed::node)
+              .map(FaultRecord::node)
               .toList();
       if (!untouched.isEmpty() || !held.isEmpty()) {
         missing.putIfAbsent(

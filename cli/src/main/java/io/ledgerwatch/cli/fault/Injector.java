@@ -10,8 +10,8 @@ import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Supervisor;
-import io.ledgerwatch.harness.facts.Deed;
-import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.FaultRecord;
+import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.report.AppliedFault;
 import java.io.IOException;
 import java.time.Instant;
@@ -32,9 +32,9 @@ import java.util.stream.Stream;
 
 /**
  * Applies the schedule to the nodes within this launcher's reach. In a fleet the other hosts apply
- * the same schedule to theirs. It does nothing twice that its {@link DeedBook} tells of. One thread
- * at a time uses it, and only {@link #settle}, {@link #mend} and {@link #close} make that thread
- * wait.
+ * the same schedule to theirs. It does nothing twice that its {@link FaultRecordBook} tells of. One
+ * thread at a time uses it, and only {@link #settle}, {@link #mend} and {@link #close} make that
+ * thread wait.
  */
 public final class Injector implements AutoCloseable {
   private static final long PUNCTUAL_MILLIS = 250;
@@ -47,11 +47,11 @@ public final class Injector implements AutoCloseable {
   private final Operations operations;
   private final Leaders leaders;
   private final Probation probation;
-  private final Vigils vigils;
+  private final StoreStateWaits vigils;
   private final Holds holds;
   private final Cues cues;
   private final boolean runsCommands;
-  private final DeedBook book;
+  private final FaultRecordBook book;
   private final StoreCommands commands;
   private final Listener listener;
 
@@ -101,7 +101,7 @@ public final class Injector implements AutoCloseable {
       Supervisor supervisor,
       StoreControl store,
       boolean runsCommands,
-      DeedBook book,
+      FaultRecordBook book,
       Listener listener) {
     this.plan = plan;
     this.topology = topology;
@@ -121,7 +121,7 @@ public final class Injector implements AutoCloseable {
     operations = new Operations(victims, folder, book, store, listener, commands::nowMillis);
     this.runsCommands = runsCommands;
     vigils =
-        new Vigils(
+        new StoreStateWaits(
             plan,
             topology,
             store,
@@ -130,7 +130,7 @@ public final class Injector implements AutoCloseable {
     holds = new Holds(vigils, operations::remark);
     cues = new Cues(plan, schedule, vigils, listener.unwell());
     if (plan.fleet() != null) {
-      book.note(Deeds.of(Deeds.Step.SKIPS_ARE_TOLD));
+      book.note(FaultRecords.of(FaultRecords.Step.SKIPS_ARE_TOLD));
     }
   }
 
@@ -154,7 +154,8 @@ public final class Injector implements AutoCloseable {
       boolean recurs =
           !begun.add(missed.index()) || book.known().applied().contains(missed.index());
       Episode episode = asRecorded(missed);
-      boolean untouched = book.of(episode.number()).values().stream().allMatch(Deed::wasSkipped);
+      boolean untouched =
+          book.of(episode.number()).values().stream().allMatch(FaultRecord::wasSkipped);
       if (!untouched && episode.untilMillis() <= nowMillis && !operations.isOver(episode)) {
         over.add(episode);
       }
@@ -288,7 +289,7 @@ public final class Injector implements AutoCloseable {
     for (int index = 0; index < plan.faults().size(); index++) {
       if (!begun.contains(index) && !book.known().applied().contains(index)) {
         sentences.add(
-            Dues.sentence(
+            FaultObligations.sentence(
                 index,
                 plan.faults().get(index),
                 "applied",
@@ -379,12 +380,12 @@ public final class Injector implements AutoCloseable {
     if (episode.fault().until() == null) {
       return timeIsUp;
     }
-    Collection<Deed> deeds = book.of(episode.number()).values();
+    Collection<FaultRecord> deeds = book.of(episode.number()).values();
     if (!operations.reaches(episode)) {
       return timeIsUp || deeds.stream().anyMatch(deed -> deed.untilMillis() != null);
     }
     return !operations.isBeginning(episode)
-        && (deeds.stream().noneMatch(Deed::applied)
+        && (deeds.stream().noneMatch(FaultRecord::applied)
             || holds.isOver(
                 episode, nowMillis, loaded ? committedMillis : Long.MAX_VALUE, timeIsUp));
   }
@@ -442,7 +443,7 @@ public final class Injector implements AutoCloseable {
                   episode.seed());
           default -> episode.nodes();
         };
-    holds.strikes(episode, new Vigils.Deposed(leader, leaders.serverFoundBehind(leader)));
+    holds.strikes(episode, new StoreStateWaits.Deposed(leader, leaders.serverFoundBehind(leader)));
     // Once its standbys are held back, a leader is slow to find, or has stepped down.
     if (fault.target().equals(Plan.Fault.STORE_STANDBY)
         || (fault.followsStoreLeader() && episode.action() == Action.SLOW)) {

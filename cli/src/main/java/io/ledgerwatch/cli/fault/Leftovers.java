@@ -9,7 +9,7 @@ import io.ledgerwatch.cli.process.OwingRuns;
 import io.ledgerwatch.cli.process.Reaper;
 import io.ledgerwatch.cli.process.Supervisor;
 import io.ledgerwatch.cli.process.Underway;
-import io.ledgerwatch.harness.facts.Deed;
+import io.ledgerwatch.harness.facts.FaultRecord;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.view.ReportFiles;
 import java.io.IOException;
@@ -43,7 +43,7 @@ public final class Leftovers {
       // Its note is enough.
     } finally {
       for (OwingRuns.Note note : OwingRuns.at(folder)) {
-        if (!note.launcherLives() && !(note.hasFolder() && DeedFile.exists(folder))) {
+        if (!note.launcherLives() && !(note.hasFolder() && FaultRecordFile.exists(folder))) {
           var unused = NotedFaults.end(note, Map.of(), terminal);
         }
       }
@@ -58,21 +58,21 @@ public final class Leftovers {
    */
   public static List<Reason> end(RunFolder folder, Map<String, String> mended, Consumer<String> say)
       throws IOException {
-    if (!DeedFile.exists(folder)) {
+    if (!FaultRecordFile.exists(folder)) {
       return List.of();
     }
     Plan plan = PlanFile.read(folder.plan()).pastPlan();
     Map<String, String> scripts = new HashMap<>(plan.store().commands());
     scripts.putAll(mended);
-    try (DeedBook book = new DeedBook(folder, plan)) {
+    try (FaultRecordBook book = new FaultRecordBook(folder, plan)) {
       Predicate<String> tried =
           end(new StoreCommands(plan, scripts, folder, book), folder, plan, book, say);
-      return new Dues(plan, folder.root(), book.known()).inForce(tried);
+      return new FaultObligations(plan, folder.root(), book.known()).inForce(tried);
     }
   }
 
   /** The same, for a launcher that has taken the folder. */
-  public static void end(RunFolder folder, Plan plan, DeedBook book, Consumer<String> say) {
+  public static void end(RunFolder folder, Plan plan, FaultRecordBook book, Consumer<String> say) {
     var unused =
         end(
             new StoreCommands(plan, plan.store().commands(), folder, book),
@@ -84,7 +84,11 @@ public final class Leftovers {
 
   /** A book also tells of other hosts' faults. This gives the nodes that are this host's own. */
   private static Predicate<String> end(
-      StoreCommands commands, RunFolder folder, Plan plan, DeedBook book, Consumer<String> say) {
+      StoreCommands commands,
+      RunFolder folder,
+      Plan plan,
+      FaultRecordBook book,
+      Consumer<String> say) {
     // A command that is still running could apply its fault after the undo.
     Underway.commands(folder, plan.longestCommand()).awaitEnd();
     Map<String, CommandVictim> own = new HashMap<>();
@@ -98,7 +102,7 @@ public final class Leftovers {
                     node.name(),
                     commands.process(node.name(), node.address(), node.dataDir(), node::pid)));
     List<String> nodes =
-        book.known().inForce().stream().map(Deed::node).distinct().sorted().toList();
+        book.known().inForce().stream().map(FaultRecord::node).distinct().sorted().toList();
     for (String node : nodes) {
       CommandVictim victim = own.get(node);
       if (victim != null) {
@@ -115,16 +119,16 @@ public final class Leftovers {
 
   /** The first host's faults on members, of whose end another host's folder has not heard. */
   public static List<Reason> ofFirstHost(RunFolder folder) throws IOException {
-    if (!DeedFile.exists(folder)) {
+    if (!FaultRecordFile.exists(folder)) {
       return List.of();
     }
     Plan plan = PlanFile.read(folder.plan()).pastPlan();
-    try (DeedBook book = new DeedBook(folder, plan)) {
+    try (FaultRecordBook book = new FaultRecordBook(folder, plan)) {
       Set<String> members =
           new StoreCommands(plan, plan.store().commands(), folder, book).members().keySet();
       return reachesMembers(folder, plan)
           ? List.of()
-          : new Dues(plan, folder.root(), book.known()).inForce(members::contains);
+          : new FaultObligations(plan, folder.root(), book.known()).inForce(members::contains);
     }
   }
 

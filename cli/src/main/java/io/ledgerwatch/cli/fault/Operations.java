@@ -3,8 +3,8 @@ package io.ledgerwatch.cli.fault;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.process.NodeProcess;
-import io.ledgerwatch.harness.facts.Deed;
-import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.FaultRecord;
+import io.ledgerwatch.harness.facts.FaultRecords;
 import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -38,7 +38,7 @@ final class Operations implements AutoCloseable {
 
   private final Victims victims;
   private final RunFolder folder;
-  private final DeedBook book;
+  private final FaultRecordBook book;
   private final StoreControl store;
   private final Injector.Listener listener;
   private final LongSupplier nowMillis;
@@ -78,7 +78,7 @@ final class Operations implements AutoCloseable {
   Operations(
       Victims victims,
       RunFolder folder,
-      DeedBook book,
+      FaultRecordBook book,
       StoreControl store,
       Injector.Listener listener,
       LongSupplier nowMillis) {
@@ -91,7 +91,7 @@ final class Operations implements AutoCloseable {
   }
 
   static String sentence(Episode episode, String stage, String cause) {
-    return Dues.sentence(episode.index(), episode.fault(), stage, cause);
+    return FaultObligations.sentence(episode.index(), episode.fault(), stage, cause);
   }
 
   void backUp(Episode restore, List<String> nodes) {
@@ -113,7 +113,7 @@ final class Operations implements AutoCloseable {
 
   /** How long it waited behind other work on its nodes, or nothing while it still does. */
   OptionalLong heldUp(Episode episode) {
-    Map<String, Deed> deeds = book.of(episode.number());
+    Map<String, FaultRecord> deeds = book.of(episode.number());
     List<String> own = episode.nodes().stream().filter(victims.names()::contains).toList();
     if (beginning.containsKey(episode.number()) && !deeds.keySet().containsAll(own)) {
       return OptionalLong.empty();
@@ -141,7 +141,7 @@ final class Operations implements AutoCloseable {
         answers -> {});
     List<String> nodes = episode.nodes().stream().filter(node -> !before.contains(node)).toList();
     long at = nowMillis.getAsLong();
-    Map<String, Deed> deeds =
+    Map<String, FaultRecord> deeds =
         nodes.stream().collect(Collectors.toMap(node -> node, node -> episode.deed(node, at)));
     Copy copy = copies.remove(episode.number());
     handedAt.put(episode.number(), at);
@@ -159,11 +159,11 @@ final class Operations implements AutoCloseable {
                 throw new IOException("there is no copy to go back to");
               }
               if (episode.action() == Action.MOVE_CHUNK) {
-                book.note(Deeds.of(List.of(episode.deed(node, nowMillis.getAsLong()))));
+                book.note(FaultRecords.of(List.of(episode.deed(node, nowMillis.getAsLong()))));
                 return Optional.of(store.moveChunk(episode.seed()));
               }
               if (victim instanceof ProcessVictim && episode.action() != Action.NAMED) {
-                book.note(Deeds.of(List.of(episode.deed(node, nowMillis.getAsLong()))));
+                book.note(FaultRecords.of(List.of(episode.deed(node, nowMillis.getAsLong()))));
                 if (episode.action() == Action.FAILOVER) {
                   store.failover(node);
                   return DONE;
@@ -180,7 +180,7 @@ final class Operations implements AutoCloseable {
   void skip(Episode episode) {
     Set<String> begun = book.of(episode.number()).keySet();
     book.note(
-        Deeds.of(
+        FaultRecords.of(
             episode.nodes().stream()
                 .filter(node -> victims.names().contains(node) && !begun.contains(node))
                 .map(node -> episode.deed(node, episode.atMillis()).endedAt(episode.atMillis()))
@@ -189,7 +189,7 @@ final class Operations implements AutoCloseable {
 
   /** Whether this launcher's part in it was ended already, by an earlier one. */
   boolean isOver(Episode episode) {
-    List<Deed> own =
+    List<FaultRecord> own =
         book.of(episode.number()).values().stream()
             .filter(deed -> victims.names().contains(deed.node()))
             .toList();
@@ -234,7 +234,7 @@ final class Operations implements AutoCloseable {
   /** Adds to what the report says of a fault that was applied. */
   void remark(Episode episode, String remark) {
     book.note(
-        Deeds.of(
+        FaultRecords.of(
             book.of(episode.number()).values().stream()
                 .filter(deed -> deed.applied() && victims.names().contains(deed.node()))
                 .map(
@@ -245,7 +245,7 @@ final class Operations implements AutoCloseable {
         .warned()
         .accept(
             "%s was ended because %s."
-                .formatted(Dues.name(episode.index(), episode.fault()), remark));
+                .formatted(FaultObligations.name(episode.index(), episode.fault()), remark));
   }
 
   void end(Episode episode, List<Episode> inForce) {
@@ -265,7 +265,7 @@ final class Operations implements AutoCloseable {
         answers -> {
           ending.remove(episode.number());
           book.note(
-              Deeds.of(
+              FaultRecords.of(
                   book.of(episode.number()).values().stream()
                       .filter(deed -> answers.containsKey(deed.node()))
                       .map(deed -> deed.endedAt(nowMillis.getAsLong()))
@@ -364,19 +364,19 @@ final class Operations implements AutoCloseable {
   }
 
   private void began(
-      Episode episode, Map<String, Deed> deeds, Map<String, Optional<String>> answers) {
+      Episode episode, Map<String, FaultRecord> deeds, Map<String, Optional<String>> answers) {
     failovers.remove(episode.number());
     beginning.remove(episode.number());
     File backups = folder.backups().resolve(Integer.toString(episode.number())).toFile();
     FileUtils.deleteQuietly(backups);
-    List<Deed> hits = new ArrayList<>();
+    List<FaultRecord> hits = new ArrayList<>();
     answers.forEach(
         (node, answer) ->
             answer.map(Objects.requireNonNull(deeds.get(node))::seen).ifPresent(hits::add));
     if (!hits.isEmpty() && audited) {
       listener.warned().accept(sentence(episode, "counted", "it struck after the last audit"));
     } else if (!hits.isEmpty()) {
-      book.note(Deeds.of(hits));
+      book.note(FaultRecords.of(hits));
     } else if (answers.size() == episode.nodes().size()) {
       String cause = String.join(", ", episode.nodes()) + " had died already";
       listener.failed().accept(sentence(episode, "applied", cause));

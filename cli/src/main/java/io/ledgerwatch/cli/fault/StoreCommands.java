@@ -10,7 +10,7 @@ import io.ledgerwatch.cli.process.OwingRuns;
 import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.cli.process.ToolLogin;
 import io.ledgerwatch.cli.process.Underway;
-import io.ledgerwatch.harness.facts.Deed;
+import io.ledgerwatch.harness.facts.FaultRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +31,7 @@ final class StoreCommands {
   private final Plan plan;
   private final Map<String, String> scripts;
   private final RunFolder folder;
-  private final DeedBook book;
+  private final FaultRecordBook book;
   private final OwingRuns.Note note;
 
   /** Tools such as iptables fail when run twice at once. */
@@ -49,7 +49,7 @@ final class StoreCommands {
     void run() throws IOException;
   }
 
-  StoreCommands(Plan plan, Map<String, String> scripts, RunFolder folder, DeedBook book) {
+  StoreCommands(Plan plan, Map<String, String> scripts, RunFolder folder, FaultRecordBook book) {
     this.plan = plan;
     this.scripts = scripts;
     this.folder = folder;
@@ -86,7 +86,7 @@ final class StoreCommands {
             folder.log(name + "-commands")));
   }
 
-  Effect effect(Deed deed) {
+  Effect effect(FaultRecord deed) {
     return plan.faults().get(deed.fault()).effect();
   }
 

@@ -5,8 +5,8 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
-import io.ledgerwatch.cli.fault.DeedBook;
-import io.ledgerwatch.cli.fault.Dues;
+import io.ledgerwatch.cli.fault.FaultObligations;
+import io.ledgerwatch.cli.fault.FaultRecordBook;
 import io.ledgerwatch.cli.fleet.OneRun;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.Survivors;
@@ -18,7 +18,7 @@ import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.store.Adapters;
 import io.ledgerwatch.cli.store.BugPlanter;
 import io.ledgerwatch.cli.store.Lookups;
-import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.harness.facts.Outages;
 import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Saved;
@@ -118,7 +118,7 @@ public final class Collector {
     List<Reason> objections = new ArrayList<>();
     reports.stream()
         .flatMap(report -> report.reasons().stream())
-        .filter(Dues::stands)
+        .filter(FaultObligations::stands)
         .distinct()
         .forEach(objections::add);
     Optional<Word> failed =
@@ -128,14 +128,16 @@ public final class Collector {
     } else if (findings.isEmpty()) {
       objections.addAll(BugPlanter.unfound(plan, strikes));
     }
-    Deeds heard = saved.map(all -> all.facts().part(Deeds.NONE)).orElse(Deeds.NONE);
-    Optional<Deeds> deeds = DeedBook.read(folders, plan, heard, reporter::fault);
+    FaultRecords heard =
+        saved.map(all -> all.facts().part(FaultRecords.NONE)).orElse(FaultRecords.NONE);
+    Optional<FaultRecords> deeds = FaultRecordBook.read(folders, plan, heard, reporter::fault);
     Optional<Verdict> verdict = state.map(RunState::ending).map(RunState.Ending::verdict);
     boolean finished =
         deeds
-            .map(known -> known.steps().contains(Deeds.Step.FINISHED))
+            .map(known -> known.steps().contains(FaultRecords.Step.FINISHED))
             .orElseGet(() -> reports.stream().anyMatch(Word::ended));
-    Optional<Dues> dues = deeds.map(known -> new Dues(plan, folders.get(0).root(), known));
+    Optional<FaultObligations> dues =
+        deeds.map(known -> new FaultObligations(plan, folders.get(0).root(), known));
     deeds.ifPresent(known -> objections.addAll(known.reasons()));
     dues.ifPresent(owed -> objections.addAll(owed.inForce(node -> true)));
     if (verdict.isEmpty() || !finished || plan.fleet() == null) {

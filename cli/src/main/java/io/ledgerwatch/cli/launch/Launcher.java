@@ -3,8 +3,8 @@ package io.ledgerwatch.cli.launch;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
-import io.ledgerwatch.cli.fault.DeedBook;
-import io.ledgerwatch.cli.fault.Dues;
+import io.ledgerwatch.cli.fault.FaultObligations;
+import io.ledgerwatch.cli.fault.FaultRecordBook;
 import io.ledgerwatch.cli.fault.Leftovers;
 import io.ledgerwatch.cli.fault.ReadyCommand;
 import io.ledgerwatch.cli.fleet.Attempts;
@@ -19,7 +19,7 @@ import io.ledgerwatch.cli.process.Supervisor;
 import io.ledgerwatch.cli.store.RunStore;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.auditor.RunObserver;
-import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.reader.ArchiveWait;
@@ -65,7 +65,7 @@ public final class Launcher {
   private volatile BooleanSupplier ownsFolder = () -> true;
   private volatile @Nullable Reporter reporter;
   private @Nullable Watch watch;
-  private @Nullable DeedBook book;
+  private @Nullable FaultRecordBook book;
 
   private Launcher(Plan plan, Path dir, List<View> moreViews, boolean keepStore) {
     this.plan = plan;
@@ -202,9 +202,9 @@ public final class Launcher {
     if (watch == null || !watch.passed() || !objections.isEmpty()) {
       deployment.space().shortage().ifPresent(reporter()::cause);
     }
-    Optional<Dues> dues =
+    Optional<FaultObligations> dues =
         Optional.ofNullable(book)
-            .map(deeds -> new Dues(plan, deployment.folder().root(), deeds.known()));
+            .map(deeds -> new FaultObligations(plan, deployment.folder().root(), deeds.known()));
     Report report =
         new RunVerdict(plan, List.of(deployment.folder()), dues, clock(), hasFinished(objections))
             .give(reporter(), objections);
@@ -231,13 +231,13 @@ public final class Launcher {
 
   /** Adds what the launchers owe to the objections, and writes down this one's last word. */
   private void account(
-      DeedBook deeds, Deployment deployment, List<Reason> objections, Interrupt interrupt) {
+      FaultRecordBook deeds, Deployment deployment, List<Reason> objections, Interrupt interrupt) {
     // A cluster that was unready before any run is nothing against the run of a later start.
     objections.stream()
         .filter(reason -> reason.code() != ReasonCode.NOT_READY || isInARun(deployment))
         .forEach(deeds::object);
-    DeedExchange.report(deeds, reporter());
-    Dues dues = new Dues(plan, deployment.folder().root(), deeds.known());
+    FaultRecordExchange.report(deeds, reporter());
+    FaultObligations dues = new FaultObligations(plan, deployment.folder().root(), deeds.known());
     Predicate<String> own =
         node ->
             deployment.site().nodes().stream().anyMatch(each -> each.name().equals(node))
@@ -254,7 +254,7 @@ public final class Launcher {
       others.forEach(reason -> reporter().warn(reason.text()));
     }
     if (hasFinished(objections)) {
-      deeds.keep(Deeds.of(Deeds.Step.FINISHED));
+      deeds.keep(FaultRecords.of(FaultRecords.Step.FINISHED));
     }
   }
 
@@ -279,7 +279,7 @@ public final class Launcher {
     keepsEarlier = earlier.isPresent();
     // A report exists from the start, but a store names its copies only once it is up.
     startReport(deployment);
-    DeedBook deeds = new DeedBook(deployment.folder(), plan);
+    FaultRecordBook deeds = new FaultRecordBook(deployment.folder(), plan);
     book = deeds;
     // The store may answer nothing while they last.
     Leftovers.end(deployment.folder(), plan, deeds, reporter()::note);
@@ -295,7 +295,7 @@ public final class Launcher {
       return List.of(interrupt.happened() ? Interrupt.REASON : unwell.get());
     }
     startReport(deployment);
-    DeedExchange.report(deeds, reporter());
+    FaultRecordExchange.report(deeds, reporter());
     reporter().coverage(Coverages.by(deployment));
     RunStore store = deployment.store();
     reporter().labels(at -> store.adapter().label(store.settings(), at));

@@ -3,7 +3,7 @@ package io.ledgerwatch.cli.launch;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Verdict;
-import io.ledgerwatch.cli.fault.Dues;
+import io.ledgerwatch.cli.fault.FaultObligations;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.Survivors;
 import io.ledgerwatch.cli.plan.Plan;
@@ -25,7 +25,11 @@ import java.util.Optional;
  * @param finished whether some launcher heard the ending and did not give up
  */
 record RunVerdict(
-    Plan plan, List<RunFolder> folders, Optional<Dues> dues, RunClock clock, boolean finished) {
+    Plan plan,
+    List<RunFolder> folders,
+    Optional<FaultObligations> dues,
+    RunClock clock,
+    boolean finished) {
   /**
    * Whether a launcher with these reasons gave up. Only another that finishes makes up for that.
    */

@@ -1,11 +1,11 @@
 package io.ledgerwatch.cli.launch;
 
-import io.ledgerwatch.cli.fault.DeedBook;
+import io.ledgerwatch.cli.fault.FaultRecordBook;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.cli.process.ToolLogin;
 import io.ledgerwatch.cli.process.Underway;
-import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.wire.Threads;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +24,7 @@ final class ViolationHook {
   private final @Nullable String script;
   private final boolean first;
   private final RunFolder folder;
-  private final DeedBook book;
+  private final FaultRecordBook book;
   private final Interrupt interrupt;
   private final Path log;
   private @Nullable CompletableFuture<Optional<String>> failure;
@@ -34,7 +34,7 @@ final class ViolationHook {
       @Nullable String script,
       boolean first,
       RunFolder folder,
-      DeedBook book,
+      FaultRecordBook book,
       Interrupt interrupt) {
     this.script = script;
     this.first = first;
@@ -46,8 +46,8 @@ final class ViolationHook {
 
   void start() {
     String command = script;
-    if (command != null && first && !book.known().steps().contains(Deeds.Step.HOOK_BEGUN)) {
-      book.keep(Deeds.of(Deeds.Step.HOOK_BEGUN));
+    if (command != null && first && !book.known().steps().contains(FaultRecords.Step.HOOK_BEGUN)) {
+      book.keep(FaultRecords.of(FaultRecords.Step.HOOK_BEGUN));
       failure =
           CompletableFuture.supplyAsync(
               () -> run(command), task -> Threads.daemons("hook").newThread(task).start());
@@ -61,11 +61,11 @@ final class ViolationHook {
 
   /** For a run with a violation: a warning if the hook is not known to have run. */
   Optional<String> doubt() {
-    List<Deeds.Step> steps = book.known().steps();
-    if (script == null || steps.contains(Deeds.Step.HOOK_ENDED)) {
+    List<FaultRecords.Step> steps = book.known().steps();
+    if (script == null || steps.contains(FaultRecords.Step.HOOK_ENDED)) {
       return Optional.empty();
     }
-    return steps.contains(Deeds.Step.HOOK_BEGUN)
+    return steps.contains(FaultRecords.Step.HOOK_BEGUN)
         ? Optional.of("hooks.on_violation was begun by a launcher that died; see " + log)
             .filter(any -> first)
         : Optional.of("hooks.on_violation may not have run: the first host did not say so");
@@ -84,7 +84,7 @@ final class ViolationHook {
             () ->
                 interrupt.isOlderThan(AFTER_INTERRUPT)
                     && System.nanoTime() - begun > AFTER_INTERRUPT.toNanos());
-    book.keep(Deeds.of(Deeds.Step.HOOK_ENDED));
+    book.keep(FaultRecords.of(FaultRecords.Step.HOOK_ENDED));
     return how.map(text -> "hooks.on_violation " + text + "; see " + log);
   }
 }

@@ -6,8 +6,8 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
-import io.ledgerwatch.cli.fault.DeedBook;
-import io.ledgerwatch.cli.fault.Dues;
+import io.ledgerwatch.cli.fault.FaultObligations;
+import io.ledgerwatch.cli.fault.FaultRecordBook;
 import io.ledgerwatch.cli.fault.Injector;
 import io.ledgerwatch.cli.fleet.Joining;
 import io.ledgerwatch.cli.node.Survivors;
@@ -22,11 +22,11 @@ import io.ledgerwatch.cli.store.Lookups;
 import io.ledgerwatch.cli.store.RunStore;
 import io.ledgerwatch.cli.store.StoreCrashes;
 import io.ledgerwatch.harness.auditor.ChangeFile;
-import io.ledgerwatch.harness.auditor.Hearing;
+import io.ledgerwatch.harness.auditor.DiskHandIn;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.auditor.RunObserver.Known;
-import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.harness.facts.Outages;
 import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Saved;
@@ -61,8 +61,8 @@ final class Watch {
   private final RunObserver observer;
   private final Reporter reporter;
   private final Interrupt interrupt;
-  private final DeedBook book;
-  private final DeedExchange exchange;
+  private final FaultRecordBook book;
+  private final FaultRecordExchange exchange;
 
   private final BugPlanter planter;
   private final EvidenceWriter evidence;
@@ -99,7 +99,7 @@ final class Watch {
       RunObserver observer,
       Reporter reporter,
       Interrupt interrupt,
-      DeedBook book,
+      FaultRecordBook book,
       boolean keepStore) {
     this.keepStore = keepStore;
     this.deployment = deployment;
@@ -110,7 +110,7 @@ final class Watch {
     site = deployment.site();
     supervisor = deployment.supervisor();
     this.book = book;
-    exchange = new DeedExchange(site, observer, book, reporter);
+    exchange = new FaultRecordExchange(site, observer, book, reporter);
     tookPart = site.host() == null || deployment.rejoined();
 
     planter = new BugPlanter(plan, deployment.connection().network());
@@ -156,8 +156,8 @@ final class Watch {
             book,
             listener);
     try (ThreadLoop loop = new ThreadLoop("hearing")) {
-      Hearing hearing =
-          new Hearing(
+      DiskHandIn hearing =
+          new DiskHandIn(
               new Courier(
                   deployment.topology().spec(plan), deployment.connection().network(), loop),
               observer,
@@ -231,8 +231,8 @@ final class Watch {
     }
   }
 
-  private Dues dues() {
-    return new Dues(plan, deployment.folder().root(), book.known());
+  private FaultObligations dues() {
+    return new FaultObligations(plan, deployment.folder().root(), book.known());
   }
 
   /** Ends the faults, which may take minutes, while the other hosts wait. */
@@ -249,22 +249,22 @@ final class Watch {
   }
 
   private void holdLoad(boolean needed) {
-    List<Deeds.Step> steps = book.known().steps();
-    if (steps.contains(Deeds.Step.LOAD_RELEASED)) {
+    List<FaultRecords.Step> steps = book.known().steps();
+    if (steps.contains(FaultRecords.Step.LOAD_RELEASED)) {
       return;
     }
     if (needed && signsOfLife.due()) {
-      book.note(Deeds.of(Deeds.Step.LOAD_NEEDED));
+      book.note(FaultRecords.of(FaultRecords.Step.LOAD_NEEDED));
       exchange.beat();
-    } else if (!needed && steps.contains(Deeds.Step.LOAD_NEEDED)) {
-      book.note(Deeds.of(Deeds.Step.LOAD_RELEASED));
+    } else if (!needed && steps.contains(FaultRecords.Step.LOAD_NEEDED)) {
+      book.note(FaultRecords.of(FaultRecords.Step.LOAD_RELEASED));
     }
   }
 
   private void noteRecurrences(Injector injector) {
     boolean closing = state().filter(now -> now.phase() == RunState.Phase.CLOSING).isPresent();
     if (site.first() && (ended() || (closing && injector.idle()))) {
-      book.note(Deeds.of(Deeds.Step.RECURRENCES_OVER));
+      book.note(FaultRecords.of(FaultRecords.Step.RECURRENCES_OVER));
     }
   }
 
@@ -312,7 +312,7 @@ final class Watch {
     reporter.cause(reason);
   }
 
-  private Optional<Reason> step(Injector injector, Hearing hearing) {
+  private Optional<Reason> step(Injector injector, DiskHandIn hearing) {
     if (poll == null && polls.due()) {
       poll = exchange.poll();
     }

@@ -44,7 +44,7 @@ class ActionsTest {
   private RunFolder folder;
   private Supervisor supervisor;
   private Injector injector;
-  private DeedBook book;
+  private FaultRecordBook book;
   private NodeProcess member;
   private Path data;
 
@@ -65,7 +65,7 @@ class ActionsTest {
     supervisor.start(List.of(member));
     Injector.Listener listener =
         new Injector.Listener(reported::add, said::add, said::add, reason -> {}, (node, at) -> {});
-    book = new DeedBook(folder, plan);
+    book = new FaultRecordBook(folder, plan);
     injector =
         new Injector(
             plan, topology, supervisor, new HostedControl(null, null, null), true, book, listener);

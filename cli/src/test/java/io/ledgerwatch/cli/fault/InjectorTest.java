@@ -10,8 +10,8 @@ import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.process.Meter;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Supervisor;
-import io.ledgerwatch.harness.facts.Deed;
-import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.FaultRecord;
+import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.report.AppliedFault;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,7 +40,7 @@ class InjectorTest {
   private RunFolder folder;
   private Supervisor supervisor;
   private NodeProcess node;
-  private DeedBook book;
+  private FaultRecordBook book;
   private Plan plan;
   private boolean oneEndpoint;
 
@@ -61,7 +61,7 @@ class InjectorTest {
             folder.data("log-1"),
             NodeProcess.Program.always(program));
     supervisor.start(List.of(node));
-    book = new DeedBook(folder, plan);
+    book = new FaultRecordBook(folder, plan);
     return injector();
   }
 
@@ -75,7 +75,7 @@ class InjectorTest {
   /** A new launcher, which has only what the last one left on disk. */
   private Injector restartAt(long millis) throws IOException {
     book.close();
-    book = new DeedBook(folder, plan);
+    book = new FaultRecordBook(folder, plan);
     Leftovers.end(folder, plan, book, line -> {});
     Injector injector = injector();
     injector.joinAt(millis - 4000, millis);
@@ -83,8 +83,8 @@ class InjectorTest {
     return injector;
   }
 
-  private Dues dues() {
-    return new Dues(plan, dir, book.known());
+  private FaultObligations dues() {
+    return new FaultObligations(plan, dir, book.known());
   }
 
   private static void advance(Injector injector, long millis) {
@@ -316,7 +316,7 @@ class InjectorTest {
       injector.auditEnded();
       Files.createFile(dir.resolve("go"));
     }
-    assertThat(book.of(2).values()).singleElement().matches(Deed::wasSkipped);
+    assertThat(book.of(2).values()).singleElement().matches(FaultRecord::wasSkipped);
   }
 
   @Test
@@ -329,13 +329,13 @@ class InjectorTest {
     injector.joinAt(5000, 9000);
     advance(injector, 9000);
     assertThat(reported).isEmpty();
-    assertThat(dues().unproven(DuesTest.clock(10_000, 0, 0))).hasSize(2);
+    assertThat(dues().unproven(FaultObligationsTest.clock(10_000, 0, 0))).hasSize(2);
 
-    book.note(Deeds.of(List.of(Deed.begun(1, 2, "log-2", 9001, 0).seen(""))));
+    book.note(FaultRecords.of(List.of(FaultRecord.begun(1, 2, "log-2", 9001, 0).seen(""))));
     advance(injector, 10_000);
     assertThat(reported)
         .containsExactly(new AppliedFault(2, "kill", List.of("log-2"), 9001, null, ""));
-    assertThat(dues().unproven(DuesTest.clock(10_000, 0, 0)))
+    assertThat(dues().unproven(FaultObligationsTest.clock(10_000, 0, 0)))
         .singleElement()
         .asString()
         .contains("faults[0]", "not applied");
@@ -389,7 +389,7 @@ class InjectorTest {
     assertThat(folder.log("member-1")).hasContent("1\n3\n5\n7\n9");
     assertThat(folder.log("member-2")).hasContent("1\nresumed");
     assertThat(dues().inForce(node -> true)).isEmpty();
-    assertThat(dues().unproven(DuesTest.clock(10_000, 0, 0))).isEmpty();
+    assertThat(dues().unproven(FaultObligationsTest.clock(10_000, 0, 0))).isEmpty();
     assertThat(failed).isEmpty();
   }
 
@@ -415,8 +415,9 @@ class InjectorTest {
             store = {kind = 'etcd', endpoints = ['a:1', 'b:2'], commands = {pause = 'echo again', resume = 'echo resumed'}}
             """
                 .formatted(after))) {
-      Deed heard = Deed.begun(0, 1, "member-2", 1000, 0).with(Deed.Undo.OWED).seen("");
-      book.note(Deeds.of(List.of(heard)));
+      FaultRecord heard =
+          FaultRecord.begun(0, 1, "member-2", 1000, 0).with(FaultRecord.Undo.OWED).seen("");
+      book.note(FaultRecords.of(List.of(heard)));
       injector.joinAt(20_000, 24_000);
       advance(injector, 24_000);
       assertThat(folder.log("member-2")).hasContent("resumed");
@@ -663,7 +664,7 @@ class InjectorTest {
     }
     assertThat(dir.resolve("undone")).exists();
     assertThat(reported).isEmpty();
-    assertThat(dues().unproven(DuesTest.clock(10_000, 0, 0)))
+    assertThat(dues().unproven(FaultObligationsTest.clock(10_000, 0, 0)))
         .singleElement()
         .asString()
         .contains("was not applied");

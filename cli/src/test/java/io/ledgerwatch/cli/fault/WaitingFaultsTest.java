@@ -11,8 +11,8 @@ import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.process.Supervisor;
-import io.ledgerwatch.harness.facts.Deed;
-import io.ledgerwatch.harness.facts.Deeds;
+import io.ledgerwatch.harness.facts.FaultRecord;
+import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.report.AppliedFault;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,7 +50,7 @@ class WaitingFaultsTest {
   private long now;
   private Plan plan;
   private Supervisor supervisor;
-  private DeedBook book;
+  private FaultRecordBook book;
   private Injector injector;
 
   private final class Cluster implements MemberProbe {
@@ -99,7 +99,7 @@ class WaitingFaultsTest {
     RunFolder folder = new RunFolder(dir);
     supervisor = new Supervisor(folder);
     Files.createDirectories(folder.logs());
-    book = new DeedBook(folder, plan);
+    book = new FaultRecordBook(folder, plan);
     injector = injector(true);
   }
 
@@ -407,7 +407,11 @@ class WaitingFaultsTest {
         "after='ready', at='0s', action='mark', target='member-2'");
     Files.createFile(dir.resolve("member-3"));
     book.note(
-        Deeds.of(List.of(Deed.begun(0, 1, "member-3", 5000, 0).with(Deed.Undo.OWED).seen(""))));
+        FaultRecords.of(
+            List.of(
+                FaultRecord.begun(0, 1, "member-3", 5000, 0)
+                    .with(FaultRecord.Undo.OWED)
+                    .seen(""))));
 
     injector.joinAt(5500, 9500);
     now = 14_900;

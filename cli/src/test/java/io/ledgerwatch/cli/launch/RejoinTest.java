@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
-import io.ledgerwatch.cli.fault.DeedBook;
+import io.ledgerwatch.cli.fault.FaultRecordBook;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
@@ -34,14 +34,14 @@ class RejoinTest {
   void everyReasonThatNoProofDischargesComesBackWithNoReport() throws IOException {
     Reason crash = new Reason(ReasonCode.INTERNAL_ERROR, "log-1 crashed.");
     Reason fault = new Reason(ReasonCode.FAULT_FAILED, "A fault was not applied.");
-    try (DeedBook before = new DeedBook(folder("host"), plan)) {
+    try (FaultRecordBook before = new FaultRecordBook(folder("host"), plan)) {
       List.of(crash, Interrupt.REASON, fault).forEach(before::object);
     }
     Reporter.Setup setup =
         new Reporter.Setup(plan.toTree(), plan.duration(), 1, List.of(), plan.objectives());
     Reporter reporter = new Reporter(setup, InstantSource.system(), List.of());
-    try (DeedBook after = new DeedBook(folder("host"), plan)) {
-      DeedExchange.report(after, reporter);
+    try (FaultRecordBook after = new FaultRecordBook(folder("host"), plan)) {
+      FaultRecordExchange.report(after, reporter);
     }
     assertThat(reporter.finish(List.of()).reasons()).containsExactlyInAnyOrder(crash, fault);
   }
@@ -50,8 +50,8 @@ class RejoinTest {
   void aReplacementRunsTheHookOnlyIfTheLostHostDidNot() throws IOException {
     String script = "echo ran >> \"$1/../ran\"";
     try (Interrupt none = new Interrupt(() -> false, () -> 0);
-        DeedBook lost = new DeedBook(folder("lost"), plan);
-        DeedBook next = new DeedBook(folder("next"), plan)) {
+        FaultRecordBook lost = new FaultRecordBook(folder("lost"), plan);
+        FaultRecordBook next = new FaultRecordBook(folder("next"), plan)) {
       ViolationHook replacement = new ViolationHook(script, true, folder("next"), next, none);
       assertThat(replacement.doubt()).get().asString().contains("may not have run");
 

@@ -9,7 +9,7 @@ import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.borrowed.EarlierSlots;
-import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.ReadsExhibit;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.facts.Duty;
@@ -261,22 +261,22 @@ final class ReadLink implements Readers.Listener {
     }
     WrongReads found = proven.reads();
     filed.put(found.subject(), found.reads());
-    Exhibit.Reads exhibit =
+    ReadsExhibit exhibit =
         keeper.facts().filings().stream()
             .filter(filing -> filing.exhibit().subject().equals(found.subject()))
-            .map(filing -> (Exhibit.Reads) filing.exhibit())
-            .map(old -> new Exhibit.Reads(found, old.after(), old.through(), old.missed()))
+            .map(filing -> (ReadsExhibit) filing.exhibit())
+            .map(old -> new ReadsExhibit(found, old.after(), old.through(), old.missed()))
             .findFirst()
             .orElseGet(() -> placed(found, one.after()));
     keeper.file(List.of(exhibit), Check.PROBE, keeper.now(), List.of());
   }
 
   /** A read with no position on the members gets its upper bound later, from the leader. */
-  private Exhibit.Reads placed(WrongReads found, long after) {
+  private ReadsExhibit placed(WrongReads found, long after) {
     long position = found.rows().get(0).position();
     return position > 0 && found.copy() != null && hasMembersPositions(found.copy())
-        ? new Exhibit.Reads(found, position - 1, position)
-        : new Exhibit.Reads(found, after, Finding.UNBOUNDED);
+        ? new ReadsExhibit(found, position - 1, position)
+        : new ReadsExhibit(found, after, Finding.UNBOUNDED);
   }
 
   private boolean hasMembersPositions(String copy) {

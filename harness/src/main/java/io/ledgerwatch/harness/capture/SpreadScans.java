@@ -4,10 +4,10 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
+import io.ledgerwatch.audit.borrowed.LentScans;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.copy.Copies;
-import io.ledgerwatch.audit.borrowed.LentScans;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
@@ -57,7 +57,7 @@ public final class SpreadScans {
   public SpreadScans(
       Store plain,
       Store uniform,
-      Ledger ledger,
+      IntentLogReader ledger,
       int slots,
       Network network,
       Executor tallying,

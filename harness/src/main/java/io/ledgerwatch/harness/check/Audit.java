@@ -2,11 +2,12 @@ package io.ledgerwatch.harness.check;
 
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.SurvivorExhibit;
 import io.ledgerwatch.audit.join.Join;
-import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.harness.ClosableLoop;
 import io.ledgerwatch.harness.RunSpec;
@@ -69,7 +70,7 @@ public final class Audit {
   private final LoggedBalances balances;
   private final SlotAudit slots;
   private final Map<String, CopyAudit> copies = new LinkedHashMap<>();
-  private final LedgerAudit ledger;
+  private final IntentLogAudit ledger;
   private final SnapshotPeriod snapshotPeriod;
   private final Takeover takeover;
   private final Handover handover;
@@ -87,7 +88,7 @@ public final class Audit {
       Loop loop,
       RunSpec spec,
       Store store,
-      Ledger log,
+      IntentLogReader log,
       Auditors auditors,
       FactKeeper keeper,
       Takeover takeover,
@@ -116,7 +117,7 @@ public final class Audit {
     paths = new PathAudit(scope, store, keeper);
     PartAudit parts = new PartAudit(windows, this::advance);
     ledger =
-        new LedgerAudit(
+        new IntentLogAudit(
             scope,
             auditors,
             windows,
@@ -172,7 +173,7 @@ public final class Audit {
     return windows;
   }
 
-  public LedgerAudit ledger() {
+  public IntentLogAudit ledger() {
     return ledger;
   }
 
@@ -386,9 +387,9 @@ public final class Audit {
             .map(Filing::exhibit)
             .allMatch(
                 one ->
-                    one instanceof Exhibit.Loss loss
+                    one instanceof LossExhibit loss
                         ? loss.fork() == null
-                        : one instanceof Exhibit.Survivor)
+                        : one instanceof SurvivorExhibit)
         && ledger.overdue().isEmpty()
         && windows.unverified().stream().allMatch(Window::isSound);
   }

@@ -18,7 +18,7 @@ public final class AuditStatus {
   private final Loop loop;
   private final Windows windows;
   private final Map<String, CopyAudit> copies;
-  private final LedgerAudit ledger;
+  private final IntentLogAudit ledger;
   private final Checks checks;
   private final PathAudit paths;
   private final QueryAudit queries;
@@ -27,7 +27,7 @@ public final class AuditStatus {
       Loop loop,
       Windows windows,
       Map<String, CopyAudit> copies,
-      LedgerAudit ledger,
+      IntentLogAudit ledger,
       Checks checks,
       PathAudit paths,
       QueryAudit queries,

@@ -8,8 +8,9 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.capture.Piece;
-import io.ledgerwatch.audit.judge.BookkeepingRule;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LostMarker;
+import io.ledgerwatch.audit.judge.BookkeepingRule;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.Futures;
@@ -211,7 +212,7 @@ final class Bookkeeping {
                   .containsAll(auditors.layout().members())) {
                 keeper.file(
                     List.of(
-                        new Exhibit.Unkept(
+                        new LostMarker(
                             write.key, write.written, sought.after, Finding.UNBOUNDED, lacking)),
                     Check.LEDGER,
                     keeper.now(),

@@ -9,8 +9,8 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.CheckExhibit;
 import io.ledgerwatch.audit.join.RecentReceipts;
-import io.ledgerwatch.audit.exhibit.Exhibit.Queried;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -37,7 +37,7 @@ final class FailedQueries {
 
   private final FactKeeper keeper;
   private final Windows windows;
-  private final LedgerAudit ledger;
+  private final IntentLogAudit ledger;
 
   /** The latest heartbeats, by ordinal. A slow check outlasts their windows. */
   private final NavigableMap<Long, Mark> marks = new TreeMap<>();
@@ -47,7 +47,7 @@ final class FailedQueries {
 
   private record Mark(Heartbeat heartbeat, long position) {}
 
-  FailedQueries(FactKeeper keeper, Windows windows, LedgerAudit ledger) {
+  FailedQueries(FactKeeper keeper, Windows windows, IntentLogAudit ledger) {
     this.keeper = keeper;
     this.windows = windows;
     this.ledger = ledger;
@@ -64,7 +64,7 @@ final class FailedQueries {
             ? keeper.facts().heartbeat().ordinal() + 1
             : answer.shown().ordinal();
     file(
-        new Queried(
+        new CheckExhibit(
             query.name(),
             KnownSecrets.ofProcess().hide(query.text()),
             copy,
@@ -118,7 +118,7 @@ final class FailedQueries {
     return last == null ? 0 : last.getValue().position;
   }
 
-  private void extend(Queried known) {
+  private void extend(CheckExhibit known) {
     Map.Entry<Long, Mark> next = marks.ceilingEntry(known.nextHeartbeat());
     if (next == null) {
       return;
@@ -131,7 +131,7 @@ final class FailedQueries {
                     !copy.equals(known.copy()) && held().through(copy, known.check()) >= through)
             .toList();
     boolean look = ledger.pastThrough() >= next.getKey() && looked.add(known.subject());
-    Queried fuller =
+    CheckExhibit fuller =
         known.with(
             through,
             heldOn,
@@ -158,7 +158,7 @@ final class FailedQueries {
         .toList();
   }
 
-  private void file(Queried exhibit) {
+  private void file(CheckExhibit exhibit) {
     keeper.file(
         List.of(exhibit),
         Check.QUERY,
@@ -170,14 +170,14 @@ final class FailedQueries {
     return keeper.facts().part(HeldChecks.NONE);
   }
 
-  private Stream<Queried> of(CheckQuery query) {
+  private Stream<CheckExhibit> of(CheckQuery query) {
     return all().filter(one -> one.check().equals(query.name()));
   }
 
-  private Stream<Queried> all() {
+  private Stream<CheckExhibit> all() {
     return keeper.facts().filings().stream()
         .map(Filing::exhibit)
-        .filter(Queried.class::isInstance)
-        .map(Queried.class::cast);
+        .filter(CheckExhibit.class::isInstance)
+        .map(CheckExhibit.class::cast);
   }
 }

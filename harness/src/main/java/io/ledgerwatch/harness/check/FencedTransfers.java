@@ -1,6 +1,6 @@
 package io.ledgerwatch.harness.check;
 
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.workload.Bank;
@@ -22,7 +22,7 @@ final class FencedTransfers {
   private static final Duration AGAIN = Duration.ofMillis(250);
 
   private final Loop loop;
-  private final Ledger log;
+  private final IntentLogReader log;
   private final Workload workload;
   private final Consumer<Collection<Receipt>> done;
   private final Map<TransferId, Receipt> found = new HashMap<>();
@@ -30,7 +30,8 @@ final class FencedTransfers {
   /** How far each stream reached in the first whole answer. Later transfers are not waited for. */
   private @Nullable Map<Long, Long> ends;
 
-  private FencedTransfers(Loop loop, Ledger log, Bank bank, Consumer<Collection<Receipt>> done) {
+  private FencedTransfers(
+      Loop loop, IntentLogReader log, Bank bank, Consumer<Collection<Receipt>> done) {
     this.loop = loop;
     this.log = log;
     this.done = done;
@@ -38,7 +39,7 @@ final class FencedTransfers {
   }
 
   /** Gives those that the log still holds, once every transfer that is open now has its outcome. */
-  static void find(Loop loop, Ledger log, Bank bank, Consumer<Collection<Receipt>> done) {
+  static void find(Loop loop, IntentLogReader log, Bank bank, Consumer<Collection<Receipt>> done) {
     new FencedTransfers(loop, log, bank, done).ask();
   }
 
@@ -55,21 +56,21 @@ final class FencedTransfers {
   }
 
   /** Says whether no transfer is left to wait for. */
-  private boolean take(Ledger.Page page) {
+  private boolean take(IntentLogReader.Page page) {
     if (ends == null && page.whole()) {
       ends =
           page.streams().stream()
               .collect(
                   Collectors.toMap(
-                      Ledger.Outcomes::stream, its -> its.first() + its.states().length));
+                      IntentLogReader.Outcomes::stream, its -> its.first() + its.states().length));
     }
     boolean settled = page.whole();
-    for (Ledger.Outcomes its : page.streams()) {
+    for (IntentLogReader.Outcomes its : page.streams()) {
       long end = ends == null ? 0 : ends.getOrDefault(its.stream(), 0L);
       for (int i = 0; i < its.states().length; i++) {
         long sequence = its.first() + i;
-        settled &= its.states()[i] != Ledger.Outcomes.OPEN || sequence >= end;
-        if (its.states()[i] == Ledger.Outcomes.FENCED) {
+        settled &= its.states()[i] != IntentLogReader.Outcomes.OPEN || sequence >= end;
+        if (its.states()[i] == IntentLogReader.Outcomes.FENCED) {
           found.put(new TransferId(its.stream(), sequence), workload.draw(its.stream(), sequence));
         }
       }

@@ -17,11 +17,12 @@ final class Handover {
 
   private final Windows windows;
   private final Map<String, CopyAudit> copies;
-  private final LedgerAudit ledger;
+  private final IntentLogAudit ledger;
   private final FactKeeper keeper;
   private long lookedAt;
 
-  Handover(Windows windows, Map<String, CopyAudit> copies, LedgerAudit ledger, FactKeeper keeper) {
+  Handover(
+      Windows windows, Map<String, CopyAudit> copies, IntentLogAudit ledger, FactKeeper keeper) {
     this.windows = windows;
     this.copies = copies;
     this.ledger = ledger;

@@ -2,7 +2,7 @@ package io.ledgerwatch.harness.check;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Check;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Transfer;
@@ -11,9 +11,9 @@ import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
+import io.ledgerwatch.audit.exhibit.ReadsExhibit;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.join.PossibleBalances;
-import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.wire.Loop;
@@ -43,8 +43,8 @@ final class LoggedBalances {
   private final Auditors auditors;
   private final Windows windows;
   private final FactKeeper keeper;
-  private final Ledger log;
-  private final LedgerAudit ledger;
+  private final IntentLogReader log;
+  private final IntentLogAudit ledger;
   private final IntSupplier heartbeatsSent;
   private final Duration patience;
   private final List<Owed> waiting = new ArrayList<>();
@@ -57,8 +57,8 @@ final class LoggedBalances {
       Auditors auditors,
       Windows windows,
       FactKeeper keeper,
-      Ledger log,
-      LedgerAudit ledger,
+      IntentLogReader log,
+      IntentLogAudit ledger,
       IntSupplier heartbeatsSent,
       Duration patience) {
     this.patience = patience;
@@ -162,8 +162,7 @@ final class LoggedBalances {
     if (!wrong.isEmpty()) {
       long position = windows.position(owed.window);
       keeper.file(
-          List.of(
-              new Exhibit.Reads(new WrongReads(owed.copy, 1, 0, wrong), position - 1, position)),
+          List.of(new ReadsExhibit(new WrongReads(owed.copy, 1, 0, wrong), position - 1, position)),
           Check.LEDGER,
           keeper.now(),
           List.of("No copy had the history, so the rows were held against the intent log."));

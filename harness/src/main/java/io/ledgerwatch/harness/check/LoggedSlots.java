@@ -3,14 +3,15 @@ package io.ledgerwatch.harness.check;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.capture.Capture;
-import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.StoredRowExhibit;
+import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.judge.StoredRule;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.Futures;
@@ -44,8 +45,8 @@ final class LoggedSlots {
   private final Auditors auditors;
   private final Windows windows;
   private final FactKeeper keeper;
-  private final Ledger log;
-  private final LedgerAudit joins;
+  private final IntentLogReader log;
+  private final IntentLogAudit joins;
   private final IntSupplier heartbeatsSent;
 
   /** For each window that has been dealt with, whether its slots need no further proof. */
@@ -58,15 +59,15 @@ final class LoggedSlots {
   /** What one scan lacked, and how many heartbeats had been sent when the log said so. */
   private record Lack(List<Transfer> first, int sent) {}
 
-  private record Answer(Capture scan, Ledger.Loss loss) {}
+  private record Answer(Capture scan, IntentLogReader.Loss loss) {}
 
   LoggedSlots(
       Loop loop,
       Auditors auditors,
       Windows windows,
       FactKeeper keeper,
-      Ledger log,
-      LedgerAudit joins,
+      IntentLogReader log,
+      IntentLogAudit joins,
       IntSupplier heartbeatsSent) {
     this.loop = loop;
     this.auditors = auditors;
@@ -140,7 +141,7 @@ final class LoggedSlots {
    * only if it is seen again, at a heartbeat that was sent after the log had told of it.
    */
   private void judge(Window window, long since, Answer answer) {
-    Ledger.Loss loss = answer.loss;
+    IntentLogReader.Loss loss = answer.loss;
     Lack before = lack;
     if (loss.transfers() == 0) {
       if (loss.exact()) {
@@ -212,7 +213,7 @@ final class LoggedSlots {
     return window.slots.keySet().stream()
         .<Exhibit>map(
             copy ->
-                new Exhibit.Stored(
+                new StoredRowExhibit(
                     copy, key, held, true, StoredRule.LOG, due, since, Finding.UNBOUNDED))
         .toList();
   }

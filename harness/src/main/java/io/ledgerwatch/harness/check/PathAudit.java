@@ -7,7 +7,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.PathsExhibit;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
@@ -156,7 +156,7 @@ final class PathAudit {
       } else {
 
         keeper.file(
-            List.of(new Exhibit.Paths(name, agreedAfter, Finding.UNBOUNDED, comparison.rows)),
+            List.of(new PathsExhibit(name, agreedAfter, Finding.UNBOUNDED, comparison.rows)),
             Check.TOTAL,
             keeper.now(),
             List.of(

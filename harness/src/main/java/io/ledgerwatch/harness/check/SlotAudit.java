@@ -48,7 +48,7 @@ final class SlotAudit {
   private final FactKeeper keeper;
   private final SlotSums sums;
   private final SlotExaminer examiner;
-  private final LedgerAudit ledger;
+  private final IntentLogAudit ledger;
   private final LoggedSlots logged;
   private final SlotBridge bridge;
   private final List<String> copies;
@@ -67,7 +67,7 @@ final class SlotAudit {
       Auditors auditors,
       Windows windows,
       FactKeeper keeper,
-      LedgerAudit ledger,
+      IntentLogAudit ledger,
       LoggedSlots logged,
       SlotBridge bridge,
       BooleanSupplier quiet) {

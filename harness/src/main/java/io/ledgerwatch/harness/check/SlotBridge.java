@@ -1,7 +1,7 @@
 package io.ledgerwatch.harness.check;
 
 import io.ledgerwatch.audit.Hash;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.join.SlotMoves;
 import io.ledgerwatch.harness.Futures;
@@ -30,12 +30,12 @@ final class SlotBridge {
 
   private final Loop loop;
   private final RunSpec spec;
-  private final Ledger log;
+  private final IntentLogReader log;
   private final Runnable moved;
   private final Map<Span, OptionalLong> known = new HashMap<>();
   private boolean busy;
 
-  SlotBridge(Loop loop, RunSpec spec, Ledger log, Runnable moved) {
+  SlotBridge(Loop loop, RunSpec spec, IntentLogReader log, Runnable moved) {
     this.loop = loop;
     this.spec = spec;
     this.log = log;

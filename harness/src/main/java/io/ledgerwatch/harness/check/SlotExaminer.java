@@ -11,6 +11,8 @@ import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.SlotTallier;
 import io.ledgerwatch.audit.capture.SlotTally;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.SlotsExhibit;
+import io.ledgerwatch.audit.exhibit.StoredRowExhibit;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.audit.search.SlotSearch;
 import io.ledgerwatch.audit.search.SlotSearch.Wrong;
@@ -135,7 +137,7 @@ final class SlotExaminer {
             (copy, scan) -> {
               if (right != null && scan.reached() != right && scan.equals(later.get(copy))) {
                 wrong.add(
-                    new Exhibit.Slots(
+                    new SlotsExhibit(
                         copy, right, scan.reached(), due.scannedAt(), Finding.UNBOUNDED));
               }
             });
@@ -217,8 +219,8 @@ final class SlotExaminer {
     return !layout.kind(row.copy()).oldReads() && !lasts(row, later) && !search.isOfAReceipt(row);
   }
 
-  private boolean file(Stream<Exhibit.Stored> rows, Instant seenAt, String step) {
-    Map<String, Exhibit.Stored> ofEachCopy = new LinkedHashMap<>();
+  private boolean file(Stream<StoredRowExhibit> rows, Instant seenAt, String step) {
+    Map<String, StoredRowExhibit> ofEachCopy = new LinkedHashMap<>();
     rows.forEach(
         row -> ofEachCopy.merge(row.copy(), row, (a, b) -> b.lasted() && !a.lasted() ? b : a));
     if (quiet.getAsBoolean()) {

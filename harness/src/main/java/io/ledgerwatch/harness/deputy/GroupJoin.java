@@ -1,6 +1,6 @@
 package io.ledgerwatch.harness.deputy;
 
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Receipts;
 import io.ledgerwatch.audit.join.Join;
@@ -50,7 +50,7 @@ final class GroupJoin {
   private final boolean keepsReceipts;
 
   private final Loop loop;
-  private final Function<Map<Long, Long>, CompletableFuture<Ledger.Page>> outcomes;
+  private final Function<Map<Long, Long>, CompletableFuture<IntentLogReader.Page>> outcomes;
   private final Function<Stretch, CompletableFuture<List<Receipts>>> receipts;
   private final NavigableMap<Long, Join.State> saved = new TreeMap<>();
 
@@ -76,7 +76,7 @@ final class GroupJoin {
       Join join,
       boolean keepsReceipts,
       Loop loop,
-      Function<Map<Long, Long>, CompletableFuture<Ledger.Page>> outcomes,
+      Function<Map<Long, Long>, CompletableFuture<IntentLogReader.Page>> outcomes,
       Function<Stretch, CompletableFuture<List<Receipts>>> receipts) {
     this.id = id;
     this.join = join;
@@ -169,20 +169,22 @@ final class GroupJoin {
   }
 
   /** A settlement is firm only once its fence has been found. */
-  private void take(Ledger.Page page, Order order) {
+  private void take(IntentLogReader.Page page, Order order) {
     // A page that is not whole may lack streams, whose fences need not be looked for again.
     if (page.whole()) {
-      fences.keySet().retainAll(page.streams().stream().map(Ledger.Outcomes::stream).toList());
+      fences
+          .keySet()
+          .retainAll(page.streams().stream().map(IntentLogReader.Outcomes::stream).toList());
     }
-    List<Ledger.Outcomes> held = new ArrayList<>();
+    List<IntentLogReader.Outcomes> held = new ArrayList<>();
     Map<Long, Long> ends = new TreeMap<>();
-    for (Ledger.Outcomes part : page.streams()) {
+    for (IntentLogReader.Outcomes part : page.streams()) {
       Map<Long, Boolean> found = fences.getOrDefault(part.stream(), Map.of());
       Map<Long, Boolean> settled = new LinkedHashMap<>();
       for (int i = 0; i < part.states().length; i++) {
         if (keepsReceipts
-            ? part.states()[i] == Ledger.Outcomes.FENCED
-            : Ledger.Outcomes.isSettled(part.states()[i])) {
+            ? part.states()[i] == IntentLogReader.Outcomes.FENCED
+            : IntentLogReader.Outcomes.isSettled(part.states()[i])) {
           settled.put(part.first() + i, found.getOrDefault(part.first() + i, false));
         }
       }
@@ -196,7 +198,7 @@ final class GroupJoin {
                   .orElse(Long.MAX_VALUE)));
       ends.put(part.stream(), part.first() + part.states().length);
     }
-    join.take(new Ledger.Page(page.whole(), held), order.window(), ++polls);
+    join.take(new IntentLogReader.Page(page.whole(), held), order.window(), ++polls);
     whole = page.whole() ? new WholePoll(order.number(), ends) : whole;
   }
 

@@ -8,8 +8,8 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 
 /**
- * The {@link Deed}s of one application of a fault, as other hosts hear of them. Each node's own
- * times stay in its host's folder.
+ * The {@link FaultRecord}s of one application of a fault, as other hosts hear of them. Each node's
+ * own times stay in its host's folder.
  *
  * @param atMillis when the first of them began, with {@code wallMillis} of the same moment
  * @param latestMillis when the last of them began or ended
@@ -33,7 +33,7 @@ public record Application(
   private static final Comparator<Application> FIRST =
       Comparator.comparingLong(Application::atMillis).thenComparingLong(Application::wallMillis);
 
-  public static Application of(Deed deed) {
+  public static Application of(FaultRecord deed) {
     NodeSet node = NodeSet.of(deed.node());
     return new Application(
         deed.fault(),
@@ -44,8 +44,8 @@ public record Application(
         node,
         deed.applied() ? node : NodeSet.NONE,
         deed.untilMillis() != null ? node : NodeSet.NONE,
-        deed.undo() != Deed.Undo.NONE ? node : NodeSet.NONE,
-        deed.undo() == Deed.Undo.DONE ? node : NodeSet.NONE,
+        deed.undo() != FaultRecord.Undo.NONE ? node : NodeSet.NONE,
+        deed.undo() == FaultRecord.Undo.DONE ? node : NodeSet.NONE,
         new TreeMap<>(deed.detail().isEmpty() ? Map.of() : Map.of(deed.node(), deed.detail())));
   }
 
@@ -73,20 +73,20 @@ public record Application(
   }
 
   /** One for each node, with the times of the whole. */
-  public List<Deed> deeds() {
+  public List<FaultRecord> deeds() {
     return begun.names().stream().map(this::on).toList();
   }
 
-  Deed on(String node) {
-    Deed.Undo undo = owed.contains(node) ? Deed.Undo.OWED : Deed.Undo.NONE;
-    return new Deed(
+  FaultRecord on(String node) {
+    FaultRecord.Undo undo = owed.contains(node) ? FaultRecord.Undo.OWED : FaultRecord.Undo.NONE;
+    return new FaultRecord(
         fault,
         number,
         node,
         atMillis,
         wallMillis,
         applied.contains(node),
-        undone.contains(node) ? Deed.Undo.DONE : undo,
+        undone.contains(node) ? FaultRecord.Undo.DONE : undo,
         ended.contains(node) ? latestMillis : null,
         details.getOrDefault(node, ""));
   }

@@ -3,7 +3,7 @@ package io.ledgerwatch.harness.facts;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import java.time.Instant;
 import java.util.Comparator;
@@ -108,22 +108,22 @@ public record Chain(List<Term> terms) implements Part<Chain> {
   }
 
   /** The first place at which two terms cannot both be on the chain. */
-  Optional<Exhibit.Fork> fork() {
+  Optional<LossExhibit.Fork> fork() {
     for (int i = 1; i < terms.size(); i++) {
       if (terms.get(i).builtOn.lacks(terms.get(i - 1).last)) {
-        return Optional.of(new Exhibit.Fork(terms.get(i - 1).last, terms.get(i).builtOn));
+        return Optional.of(new LossExhibit.Fork(terms.get(i - 1).last, terms.get(i).builtOn));
       }
     }
     return Optional.empty();
   }
 
   /** The exhibit of a fork, with what is known of the transfers that were lost. */
-  Filing filing(Exhibit.Fork fork, Optional<Exhibit.Loss> known, Instant now) {
-    Exhibit.Loss loss =
+  Filing filing(LossExhibit.Fork fork, Optional<LossExhibit> known, Instant now) {
+    LossExhibit loss =
         known
             .map(it -> it.with(fork))
             .orElse(
-                new Exhibit.Loss(
+                new LossExhibit(
                     fork,
                     null,
                     0,
@@ -137,7 +137,7 @@ public record Chain(List<Term> terms) implements Part<Chain> {
   }
 
   /** A position above the one at which the two sides part. A floor is none: it comes before. */
-  private long past(Exhibit.Fork fork) {
+  private long past(LossExhibit.Fork fork) {
     return positionInReply(fork.acknowledged()).orElse(Finding.UNBOUNDED);
   }
 

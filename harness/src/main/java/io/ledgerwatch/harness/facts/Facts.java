@@ -8,7 +8,8 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Ending;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.Verdict;
-import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.ReadsExhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Filings;
 import io.ledgerwatch.audit.judge.Judge;
@@ -172,16 +173,16 @@ public final class Facts {
   }
 
   /** The first sign that the store's history went back, if any node has seen one. */
-  public Exhibit.@Nullable Fork fork() {
-    return loss().map(Exhibit.Loss::fork).orElse(null);
+  public LossExhibit.@Nullable Fork fork() {
+    return loss().map(LossExhibit::fork).orElse(null);
   }
 
   /** The exhibit of commits that the whole store has lost. */
-  public Optional<Exhibit.Loss> loss() {
+  public Optional<LossExhibit> loss() {
     return filings().stream()
         .map(Filing::exhibit)
-        .filter(Exhibit.Loss.class::isInstance)
-        .map(Exhibit.Loss.class::cast)
+        .filter(LossExhibit.class::isInstance)
+        .map(LossExhibit.class::cast)
         .findFirst();
   }
 
@@ -234,7 +235,7 @@ public final class Facts {
   }
 
   private static Filing asLowerBound(Filing filing) {
-    return filing.exhibit() instanceof Exhibit.Loss loss
+    return filing.exhibit() instanceof LossExhibit loss
         ? new Filing(
             loss.inexact(), filing.check(), filing.reportedAt(), filing.namedAt(), filing.steps())
         : filing;
@@ -322,7 +323,7 @@ public final class Facts {
           notes.skipped = Encoded.beyond(skipped, theirs.hashes);
           notes.filings =
               Encoded.beyond(filings, theirs.hashes).stream()
-                  .filter(one -> one.value().exhibit() instanceof Exhibit.Reads)
+                  .filter(one -> one.value().exhibit() instanceof ReadsExhibit)
                   .limit(1)
                   .toList();
         });

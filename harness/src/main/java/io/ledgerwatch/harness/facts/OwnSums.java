@@ -2,7 +2,7 @@ package io.ledgerwatch.harness.facts;
 
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
-import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.SumExhibit;
 import io.ledgerwatch.audit.judge.Setting;
 import java.util.Comparator;
 import java.util.List;
@@ -52,8 +52,7 @@ public record OwnSums(
    * @param wentOn whether the copy has reached that window with those tokens, so that no later
    *     reload is the cause
    */
-  public record Wrong(
-      Exhibit.Sum sum, long window, String tokens, boolean wentOn, boolean excused) {
+  public record Wrong(SumExhibit sum, long window, String tokens, boolean wentOn, boolean excused) {
     private static final Comparator<Wrong> LATER =
         Comparator.comparingLong(Wrong::window)
             .thenComparing(one -> one.sum.toString())

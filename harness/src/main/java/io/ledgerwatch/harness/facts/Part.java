@@ -1,55 +1,16 @@
 package io.ledgerwatch.harness.facts;
 
-import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.judge.Setting;
-import io.ledgerwatch.harness.auditor.FollowerMarks;
-import io.ledgerwatch.harness.check.LastBalances;
-import io.ledgerwatch.harness.check.PassedWindows;
-import io.ledgerwatch.harness.check.WindowEnds;
-import io.ledgerwatch.harness.reads.CallsToWait;
-import io.ledgerwatch.harness.reads.FirstLists;
-import io.ledgerwatch.harness.reads.JudgedChanges;
-import io.ledgerwatch.harness.reads.Reading;
-import io.ledgerwatch.harness.reads.Suspicions;
 import java.util.List;
 
 /**
  * One thing that a pass rests on, as a record that only accumulates. Every node saves it, and is
  * sent it whenever it changes, so its size needs a bound. Parts that are equal must have the same
- * JSON, so their maps are sorted. Run folders store the names below.
+ * JSON, so their maps are sorted. The module {@code PartTypes} lists every kind of part.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "part")
-@JsonSubTypes({
-  @JsonSubTypes.Type(value = Owed.class, name = "owed"),
-  @JsonSubTypes.Type(value = Markers.class, name = "markers"),
-  @JsonSubTypes.Type(value = Reading.class, name = "reading"),
-  @JsonSubTypes.Type(value = Suspicions.class, name = "suspicions"),
-  @JsonSubTypes.Type(value = JudgedChanges.class, name = "judged-changes"),
-  @JsonSubTypes.Type(value = LastBalances.class, name = "last-balances"),
-  @JsonSubTypes.Type(value = FirstLists.class, name = "first-lists"),
-  @JsonSubTypes.Type(value = CallsToWait.class, name = "calls-to-wait"),
-  @JsonSubTypes.Type(value = Proof.class, name = "proof"),
-  @JsonSubTypes.Type(value = Tails.class, name = "tails"),
-  @JsonSubTypes.Type(value = HeldChecks.class, name = "checks"),
-  @JsonSubTypes.Type(value = DropCounts.class, name = "drops"),
-  @JsonSubTypes.Type(value = OwnSums.class, name = "sums"),
-  @JsonSubTypes.Type(value = SnapshotOnly.class, name = "snapshot-only"),
-  @JsonSubTypes.Type(value = Witnesses.class, name = "witnesses"),
-  @JsonSubTypes.Type(value = FollowerMarks.class, name = "followers"),
-  @JsonSubTypes.Type(value = RunEpochs.class, name = "epochs"),
-  @JsonSubTypes.Type(value = LeftAccounts.class, name = "left-accounts"),
-  @JsonSubTypes.Type(value = Chain.class, name = "chain"),
-  @JsonSubTypes.Type(value = Shown.class, name = "shown"),
-  @JsonSubTypes.Type(value = Unanswered.class, name = "unanswered"),
-  @JsonSubTypes.Type(value = HistoryCoverage.class, name = "history"),
-  @JsonSubTypes.Type(value = Stoppages.class, name = "stoppages"),
-  @JsonSubTypes.Type(value = Outages.class, name = "outages"),
-  @JsonSubTypes.Type(value = Deeds.class, name = "deeds"),
-  @JsonSubTypes.Type(value = WindowEnds.class, name = "window-ends"),
-  @JsonSubTypes.Type(value = PassedWindows.class, name = "passed-windows"),
-})
 public interface Part<P extends Part<P>> {
   /** What both know. The order of merges makes no difference, and nor does a repeat. */
   P merge(P other);

@@ -7,7 +7,7 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.DisputeExhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import java.time.Instant;
 import java.util.HashMap;
@@ -65,7 +65,7 @@ public record Proof(long position, Map<Long, Long> ends, List<Transfer> unheard)
   private Filing filing(Dispute dispute, Instant now) {
     long at = Math.max(dispute.told().version(), dispute.settled().version());
     return new Filing(
-        new Exhibit.Disputed(dispute, at, position, List.of()),
+        new DisputeExhibit(dispute, at, position, List.of()),
         Check.LEDGER,
         now,
         now,

@@ -2,7 +2,7 @@ package io.ledgerwatch.harness.facts;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -77,14 +77,14 @@ public record Unanswered(List<Heartbeat> heartbeats) implements Part<Unanswered>
   }
 
   /** The first of them that has the ordinal of a term's last heartbeat, and is another. */
-  Optional<Exhibit.Fork> fork(Chain chain) {
+  Optional<LossExhibit.Fork> fork(Chain chain) {
     if (heartbeats.isEmpty()) {
       return Optional.empty();
     }
     Map<Long, Heartbeat> ends = new HashMap<>();
     chain.terms().forEach(term -> ends.put(term.last().ordinal(), term.last()));
     return heartbeats.stream()
-        .map(one -> new Exhibit.Fork(ends.getOrDefault(one.ordinal(), one), one))
+        .map(one -> new LossExhibit.Fork(ends.getOrDefault(one.ordinal(), one), one))
         .filter(fork -> !fork.acknowledged().equals(fork.builtOn()))
         .findFirst();
   }

@@ -38,8 +38,8 @@ final class Closing {
   private final RunSpec spec;
   private final FactKeeper keeper;
   private final LogWatch log;
-  private final RollCall witnesses;
-  private final LastCall auditors;
+  private final FinalWorkerPoll witnesses;
+  private final FinalAuditorPoll auditors;
   private final Prover prover;
   private final LateFaults faults;
   private final long startedAt;
@@ -50,13 +50,13 @@ final class Closing {
       FactKeeper keeper,
       LogWatch log,
       HeardWorkers workers,
-      LastCall auditors) {
+      FinalAuditorPoll auditors) {
     this.loop = loop;
     this.spec = spec;
     this.keeper = keeper;
     this.log = log;
     this.auditors = auditors;
-    witnesses = new RollCall(loop, spec, keeper, log, workers);
+    witnesses = new FinalWorkerPoll(loop, spec, keeper, log, workers);
     prover = new Prover(loop, spec, keeper, log, witnesses, auditors);
     faults = new LateFaults(loop, keeper);
     startedAt = loop.nanoTime();

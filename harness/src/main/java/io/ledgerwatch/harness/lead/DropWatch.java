@@ -7,7 +7,7 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.DropsExhibit;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.facts.DropCounts;
@@ -119,7 +119,7 @@ record DropWatch(
                   Futures.crashOn(crash);
                   keeper.file(
                       List.of(
-                          new Exhibit.Dropped(
+                          new DropsExhibit(
                               copy,
                               before.lowest(),
                               count,

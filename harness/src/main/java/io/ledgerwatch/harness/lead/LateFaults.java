@@ -1,7 +1,7 @@
 package io.ledgerwatch.harness.lead;
 
-import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.List;
@@ -29,7 +29,7 @@ final class LateFaults {
 
   /** A number that grows while that goes on. */
   long pulse() {
-    long now = keeper.facts().part(Deeds.NONE).pulse();
+    long now = keeper.facts().part(FaultRecords.NONE).pulse();
     if (now != pulse) {
       pulse = now;
       heardAt = loop.nanoTime();
@@ -39,9 +39,9 @@ final class LateFaults {
 
   /** Whether load must go on beyond the plan's duration. */
   boolean needLoad() {
-    List<Deeds.Step> steps = keeper.facts().part(Deeds.NONE).steps();
-    return steps.contains(Deeds.Step.LOAD_NEEDED)
-        && !steps.contains(Deeds.Step.LOAD_RELEASED)
+    List<FaultRecords.Step> steps = keeper.facts().part(FaultRecords.NONE).steps();
+    return steps.contains(FaultRecords.Step.LOAD_NEEDED)
+        && !steps.contains(FaultRecords.Step.LOAD_RELEASED)
         && pulse() > 0
         && loop.nanoTime() - heardAt < GONE_NANOS;
   }

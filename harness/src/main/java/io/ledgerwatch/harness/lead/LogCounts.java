@@ -1,7 +1,7 @@
 package io.ledgerwatch.harness.lead;
 
 import io.ledgerwatch.audit.Counts;
-import io.ledgerwatch.harness.log.LedgerKeeper.LogStatus;
+import io.ledgerwatch.harness.log.IntentLogKeeper.LogStatus;
 import java.util.HashMap;
 import java.util.Map;
 

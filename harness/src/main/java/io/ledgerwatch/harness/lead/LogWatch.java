@@ -6,14 +6,14 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Witnesses;
-import io.ledgerwatch.harness.log.LedgerKeeper;
-import io.ledgerwatch.harness.log.LedgerKeeper.LogStatus;
+import io.ledgerwatch.harness.log.IntentLogKeeper;
+import io.ledgerwatch.harness.log.IntentLogKeeper.LogStatus;
 import io.ledgerwatch.wire.Loop;
 
 /** The leader's rounds of the intent log, in which it counts transfers. */
 final class LogWatch {
   private final Loop loop;
-  private final LedgerKeeper ledger;
+  private final IntentLogKeeper ledger;
   private final FactKeeper keeper;
   private final MissingReplies missing;
   private LogStatus status = LogStatus.NONE;
@@ -21,7 +21,7 @@ final class LogWatch {
   private long statusAskedAt;
   private boolean counting;
 
-  LogWatch(Loop loop, LedgerKeeper ledger, FactKeeper keeper, MissingReplies missing) {
+  LogWatch(Loop loop, IntentLogKeeper ledger, FactKeeper keeper, MissingReplies missing) {
     this.missing = missing;
     this.loop = loop;
     this.ledger = ledger;

@@ -13,8 +13,8 @@ import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Tails;
 import io.ledgerwatch.harness.facts.Witnesses;
-import io.ledgerwatch.harness.log.LedgerKeeper;
-import io.ledgerwatch.harness.log.LedgerKeeper.LogStatus;
+import io.ledgerwatch.harness.log.IntentLogKeeper;
+import io.ledgerwatch.harness.log.IntentLogKeeper.LogStatus;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
@@ -44,7 +44,7 @@ final class MissingReplies {
   private final Patience patience = new Patience();
   private final List<String> members;
   private final int logNodes;
-  private final LedgerKeeper ledger;
+  private final IntentLogKeeper ledger;
   private final FactKeeper keeper;
   private final Consumer<Consumer<Heartbeat>> afterNext;
 
@@ -75,7 +75,7 @@ final class MissingReplies {
       List<String> members,
       int partitions,
       int logNodes,
-      LedgerKeeper ledger,
+      IntentLogKeeper ledger,
       FactKeeper keeper,
       Consumer<Consumer<Heartbeat>> afterNext) {
     this.loop = loop;

@@ -11,7 +11,7 @@ import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Owed;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Proof;
-import io.ledgerwatch.harness.log.LedgerKeeper.LogStatus;
+import io.ledgerwatch.harness.log.IntentLogKeeper.LogStatus;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,8 +34,8 @@ final class Prover {
   private final RunSpec spec;
   private final FactKeeper keeper;
   private final LogWatch log;
-  private final RollCall witnesses;
-  private final LastCall auditors;
+  private final FinalWorkerPoll witnesses;
+  private final FinalAuditorPoll auditors;
   private final long startedAt;
 
   /** The window of the last heartbeat that has to be verified; 0 until there is one. */
@@ -53,8 +53,8 @@ final class Prover {
       RunSpec spec,
       FactKeeper keeper,
       LogWatch log,
-      RollCall witnesses,
-      LastCall auditors) {
+      FinalWorkerPoll witnesses,
+      FinalAuditorPoll auditors) {
     this.loop = loop;
     this.spec = spec;
     this.keeper = keeper;

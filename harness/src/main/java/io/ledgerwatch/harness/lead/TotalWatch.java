@@ -14,7 +14,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.copy.Present;
-import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.SumExhibit;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -207,7 +207,7 @@ final class TotalWatch {
   private void take(OwnTotal.Answer answer, Look before) {
     OwnSums sums = keeper.facts().part(OwnSums.NONE);
     Heartbeat shown = Heartbeat.parse(Objects.requireNonNullElse(answer.marker(), ""));
-    Exhibit.Sum sum = exhibit(answer, shown);
+    SumExhibit sum = exhibit(answer, shown);
     boolean right = sum.isOf(keeper.judge().setting().bank());
     OwnSums.Wrong earlier = sums.open(name).orElse(null);
     if (!isOfTheOpenBank(shown) && (right || isBackBeforeIt(answer, before))) {
@@ -237,14 +237,14 @@ final class TotalWatch {
     }
   }
 
-  private Exhibit.Sum exhibit(OwnTotal.Answer answer, Heartbeat shown) {
+  private SumExhibit exhibit(OwnTotal.Answer answer, Heartbeat shown) {
     String copy = total.copy();
     boolean placed =
         answer.version() > 0
             && layout.promisesPositions(copies().get(0))
             && (copy == null || !layout.kind(copy).downstream());
     long judged = keeper.facts().part(OwnSums.NONE).through().getOrDefault(name, 0L);
-    return new Exhibit.Sum(
+    return new SumExhibit(
         copy,
         answer.query(),
         answer.version(),
@@ -272,7 +272,7 @@ final class TotalWatch {
             name, new OwnSums.Right(askedAfterLoad, latest, before.tokens, answer.version())));
   }
 
-  private void takeWrong(Exhibit.Sum sum, Heartbeat shown, String tokens) {
+  private void takeWrong(SumExhibit sum, Heartbeat shown, String tokens) {
     long latest = keeper.facts().heartbeat().ordinal();
     // The next heartbeat may be on its way already.
     long window = Math.max(isOfTheOpenBank(shown) ? shown.ordinal() : 0, latest) + 2;
@@ -304,7 +304,7 @@ final class TotalWatch {
     return !wrong.wentOn() && lacksAccounts(wrong.sum());
   }
 
-  private boolean lacksAccounts(Exhibit.Sum sum) {
+  private boolean lacksAccounts(SumExhibit sum) {
     return sum.accounts() < keeper.judge().setting().bank().accounts();
   }
 
@@ -365,7 +365,7 @@ final class TotalWatch {
   }
 
   private void file(OwnSums.Wrong wrong) {
-    Exhibit.Sum sum = wrong.sum();
+    SumExhibit sum = wrong.sum();
     long verified = verifiedBeyond(wrong).orElse(Finding.UNBOUNDED);
     keeper.file(
         List.of(sum.through() == Finding.UNBOUNDED ? sum.through(verified) : sum),

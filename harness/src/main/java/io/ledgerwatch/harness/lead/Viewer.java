@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.lead;
 
-import io.ledgerwatch.harness.pacing.Pacing;
-
 import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.RunState.Gauges;
 import io.ledgerwatch.audit.capture.Layout;
@@ -9,6 +7,7 @@ import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.facts.LeaderView;
 import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.harness.pacing.Pacing;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,10 @@
 package io.ledgerwatch.harness.loss;
 
-
 import io.ledgerwatch.api.AbandonedLogs;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
@@ -38,7 +37,7 @@ final class AbandonedCommits {
   private final Loop loop;
   private final Store store;
   private final Patience patience;
-  private final Ledger ledger;
+  private final IntentLogReader ledger;
   private final Map<TransferId, Long> positions = new HashMap<>();
 
   /** A reading that outlasts one look is left to finish, and serves the next. */
@@ -47,7 +46,7 @@ final class AbandonedCommits {
   /** Whether the last look needed that reading, and did not see its end. */
   private boolean outlasted;
 
-  AbandonedCommits(Loop loop, Store store, Patience patience, Ledger ledger) {
+  AbandonedCommits(Loop loop, Store store, Patience patience, IntentLogReader ledger) {
     this.loop = loop;
     this.store = store;
     this.patience = patience;
@@ -133,14 +132,14 @@ final class AbandonedCommits {
         .filter(one -> one.outcome() == Outcome.ABORTED && !one.wasFenced())
         .map(TransferId::of)
         .forEach(placed::remove);
-    Ledger.Loss counted = found.totals();
+    IntentLogReader.Loss counted = found.totals();
     if (lost.size() < counted.transfers()) {
       return Optional.empty();
     }
     ToLongFunction<Transfer> position = one -> placed.getOrDefault(TransferId.of(one), 0L);
     long lowest = placed.values().stream().min(Long::compare).orElse(0L);
     long highest = lost.stream().mapToLong(position).max().orElse(0);
-    Ledger.Loss totals = counted.reaching(highest);
+    IntentLogReader.Loss totals = counted.reaching(highest);
     return Stream.concat(lost.stream(), records.stream().filter(Transfer::wasFenced))
         .filter(one -> position.applyAsLong(one) == lowest)
         .findFirst()

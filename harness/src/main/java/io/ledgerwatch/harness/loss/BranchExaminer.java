@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.loss;
 
-import io.ledgerwatch.harness.search.LongHistory;
-
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
@@ -10,8 +8,9 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.copy.Present;
+import io.ledgerwatch.audit.exhibit.BranchExhibit;
+import io.ledgerwatch.audit.exhibit.LostMarker;
 import io.ledgerwatch.audit.judge.BranchRule;
-import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.offchain.BranchSearch;
 import io.ledgerwatch.audit.offchain.HistoryTail;
 import io.ledgerwatch.harness.Futures;
@@ -21,6 +20,7 @@ import io.ledgerwatch.harness.facts.Chain;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Markers;
 import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.harness.search.LongHistory;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -180,7 +180,7 @@ final class BranchExaminer {
         KeyRange.ALL,
         Stream.of(
                 Stream.of(Heartbeat.KEY),
-                source.unkept().stream().map(Exhibit.Unkept::key),
+                source.unkept().stream().map(LostMarker::key),
                 search.slotsOfStranded(copy).limit(MAX_ROWS),
                 markers.sorted().limit(MAX_ROWS))
             .flatMap(some -> some)
@@ -247,7 +247,7 @@ final class BranchExaminer {
     return ownTail(search, copy, verified)
         .thenCompose(
             tail -> {
-              Exhibit.Branch branch =
+              BranchExhibit branch =
                   search.exhibit(
                       copy, tail, Optional.ofNullable(firstSeen.get(copy)), new Known(exact));
               return new UnlistedCommits(source)
@@ -286,7 +286,7 @@ final class BranchExaminer {
   }
 
   /** Says whether it shows a split. */
-  private boolean file(Exhibit.Branch branch, Instant since) {
+  private boolean file(BranchExhibit branch, Instant since) {
     source.keeper().file(List.of(branch), Check.LEDGER, since, STEPS);
     boolean split = !source.keeper().judge().anomalies(branch).isEmpty();
     awaitsAMember =

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.loss;
 
-
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
@@ -10,8 +9,8 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.api.kit.KnownSecrets;
 import io.ledgerwatch.audit.Explanation;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Kind;
-import io.ledgerwatch.audit.Ledger;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.capture.Capture;
@@ -20,6 +19,7 @@ import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Tallier;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LostMarker;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.offchain.HistoryTail;
 import io.ledgerwatch.audit.offchain.Unverified;
@@ -49,7 +49,7 @@ import java.util.stream.Stream;
 public record CopySource(
     Store store,
     Auditors auditors,
-    Ledger ledger,
+    IntentLogReader ledger,
     Audit audit,
     FactKeeper keeper,
     int slots,
@@ -93,8 +93,8 @@ public record CopySource(
   }
 
   /** A marker or a fence that was acknowledged, and then not found. */
-  Optional<Exhibit.Unkept> unkept() {
-    return filed(Exhibit.Unkept.class).findFirst();
+  Optional<LostMarker> unkept() {
+    return filed(LostMarker.class).findFirst();
   }
 
   public <T extends Exhibit> Stream<T> filed(Class<T> type) {

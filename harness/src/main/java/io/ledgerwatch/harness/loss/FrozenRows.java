@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.loss;
 
-
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.harness.check.Window;
 import java.util.function.Predicate;

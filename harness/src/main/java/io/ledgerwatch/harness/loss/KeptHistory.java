@@ -1,10 +1,11 @@
 package io.ledgerwatch.harness.loss;
 
-
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.judge.Anomaly;
+import io.ledgerwatch.audit.exhibit.BranchExhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.judge.Anomaly;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.Window;
@@ -56,7 +57,7 @@ public record KeptHistory(Audit audit, FactKeeper keeper, Heartbeat last, boolea
             .max()
             .orElse(0);
     for (Filing filing : keeper.facts().filings()) {
-      if (filing.exhibit() instanceof Exhibit.Loss loss && loss.after() < survived) {
+      if (filing.exhibit() instanceof LossExhibit loss && loss.after() < survived) {
         keeper.file(
             List.of(loss.after(survived)), filing.check(), filing.reportedAt(), filing.steps());
       }
@@ -69,7 +70,7 @@ public record KeptHistory(Audit audit, FactKeeper keeper, Heartbeat last, boolea
         && !isExamined()
         && !last.lacks(audit.windows().verified().heartbeat())
         && keeper.facts().filings().stream()
-            .noneMatch(filing -> filing.exhibit() instanceof Exhibit.Branch)
+            .noneMatch(filing -> filing.exhibit() instanceof BranchExhibit)
         && losses().allMatch(loss -> copies().stream().allMatch(loss::mayBeOn));
   }
 

@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.loss;
 
-import io.ledgerwatch.harness.search.Rereads;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.audit.Check;
@@ -10,7 +8,11 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.MemberRollback;
+import io.ledgerwatch.audit.exhibit.Retraction;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.harness.search.Rereads;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -102,7 +104,7 @@ public final class LackedTransfer implements Rereads.Claim {
    * may be given a later transfer in that slot, so it must now have all of another member's rows.
    */
   private CompletableFuture<Boolean> isWhole() {
-    if (!(claim instanceof Exhibit.Lapse)) {
+    if (!(claim instanceof MemberRollback)) {
       return completedFuture(true);
     }
     return source
@@ -124,13 +126,13 @@ public final class LackedTransfer implements Rereads.Claim {
 
   private void retract(@Nullable String later) {
     long passed =
-        claim instanceof Exhibit.Lapse lapse
+        claim instanceof MemberRollback lapse
             ? lapse.shownThrough()
-            : ((Exhibit.Loss) claim).after();
+            : ((LossExhibit) claim).after();
     source
         .keeper()
         .file(
-            List.of(new Exhibit.Retraction(lack, later, passed - 1, Finding.UNBOUNDED)),
+            List.of(new Retraction(lack, later, passed - 1, Finding.UNBOUNDED)),
             Check.PROBE,
             source.keeper().now(),
             List.of("Kept asking a member for a transfer that it seemed to have lost."));

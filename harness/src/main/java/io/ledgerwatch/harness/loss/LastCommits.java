@@ -1,11 +1,10 @@
 package io.ledgerwatch.harness.loss;
 
-
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
@@ -31,7 +30,7 @@ import java.util.stream.Stream;
  * Places lost transfers that no reply has placed. A copy's history may still list them: just before
  * the break that a crash left in it, or because that copy did not go back.
  */
-record LastCommits(Loop loop, Auditors auditors, Ledger ledger) {
+record LastCommits(Loop loop, Auditors auditors, IntentLogReader ledger) {
   private static final Duration LIMIT = Duration.ofSeconds(2);
   private static final Comparator<Placed> EARLIEST =
       Comparator.comparingLong(Placed::position).thenComparing(one -> one.transfer().wasFenced());

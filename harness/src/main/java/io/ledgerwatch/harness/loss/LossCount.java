@@ -1,16 +1,15 @@
 package io.ledgerwatch.harness.loss;
 
-
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.LostAmounts;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit.NoReply;
 import io.ledgerwatch.audit.join.RecentReceipts;
-import io.ledgerwatch.audit.exhibit.Exhibit;
-import io.ledgerwatch.audit.exhibit.Exhibit.NoReply;
 import io.ledgerwatch.audit.offchain.Unverified;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -41,8 +40,12 @@ final class LossCount {
    * @param startKnown whether no acknowledged transfer before it can be lost too
    */
   record Found(
-      Transfer first, long position, boolean startKnown, Ledger.Loss totals, NoReply unanswered) {
-    Found(Transfer first, long position, boolean startKnown, Ledger.Loss totals) {
+      Transfer first,
+      long position,
+      boolean startKnown,
+      IntentLogReader.Loss totals,
+      NoReply unanswered) {
+    Found(Transfer first, long position, boolean startKnown, IntentLogReader.Loss totals) {
       this(first, position, startKnown, totals, NoReply.NONE);
     }
 
@@ -55,7 +58,7 @@ final class LossCount {
           : new Found(listed, at, isTheStart, totals);
     }
 
-    Found with(Ledger.Loss figures) {
+    Found with(IntentLogReader.Loss figures) {
       return new Found(first, position, startKnown, figures, unanswered);
     }
 
@@ -66,7 +69,7 @@ final class LossCount {
 
   private final Loop loop;
   private final Auditors auditors;
-  private final Ledger ledger;
+  private final IntentLogReader ledger;
   private final Audit audit;
   private final Bank bank;
   private final int slots;
@@ -76,12 +79,12 @@ final class LossCount {
   /** For each stream, what each of its slots has {@link Receipt#reached}. */
   private final Map<Long, long[]> reached;
 
-  private final CompletableFuture<Ledger.Loss> counted;
+  private final CompletableFuture<IntentLogReader.Loss> counted;
 
   /** Asks the log to count what these slots lack. */
   LossCount(
       Auditors auditors,
-      Ledger ledger,
+      IntentLogReader ledger,
       Audit audit,
       Bank bank,
       int slots,
@@ -102,7 +105,7 @@ final class LossCount {
   }
 
   /** Empty if nothing is lost. {@code filed} is what an earlier look found. */
-  CompletableFuture<Optional<Found>> first(List<Look> looks, Optional<Exhibit.Loss> filed) {
+  CompletableFuture<Optional<Found>> first(List<Look> looks, Optional<LossExhibit> filed) {
     return find()
         .thenCompose(found -> placed(found, looks))
         .thenCompose(found -> orSettledEarlier(found, looks))
@@ -115,7 +118,7 @@ final class LossCount {
     if (found.isEmpty()) {
       return CompletableFuture.completedFuture(found);
     }
-    Exhibit.Fork fork = due.known().fork();
+    LossExhibit.Fork fork = due.known().fork();
     Heartbeat survivor = fork == null ? audit.windows().verified().heartbeat() : fork.builtOn();
     return abandoned
         .withStart(found.get(), survivor.floor(), this::isLost, this::isDue)
@@ -126,8 +129,8 @@ final class LossCount {
    * Of two that are equally early, the one stays for which the copies have been examined. So does a
    * start that was known then, as what showed it may be gone.
    */
-  private Found asFiled(Found found, Optional<Exhibit.Loss> filed) {
-    Exhibit.Loss loss = filed.orElse(null);
+  private Found asFiled(Found found, Optional<LossExhibit> filed) {
+    LossExhibit loss = filed.orElse(null);
     Transfer first = loss == null ? null : loss.first();
     if (loss == null || first == null || !isLost(TransferId.of(first))) {
       return found;
@@ -146,7 +149,7 @@ final class LossCount {
   }
 
   /** With no positions, only the first lost transfer of its stream can be the first of all. */
-  static boolean mayBeFirst(Transfer lost, Ledger.Loss totals) {
+  static boolean mayBeFirst(Transfer lost, IntentLogReader.Loss totals) {
     return totals.first().stream()
         .filter(one -> one.stream() == lost.stream())
         .findFirst()
@@ -162,7 +165,7 @@ final class LossCount {
     long named = found.get().position() == 0 ? Long.MAX_VALUE : found.get().position();
     Map<String, Long> through = new LinkedHashMap<>();
     looks.forEach(look -> through.put(look.copy(), Math.min(named, look.own())));
-    Exhibit.Fork fork = due.known().fork();
+    LossExhibit.Fork fork = due.known().fork();
     long after = fork == null ? audit.progress().position() : fork.builtOn().floor();
     return new LastCommits(loop, auditors, ledger)
         .firstListed(audit.ledger().settledAt(), after, through, this::isLost)
@@ -203,7 +206,7 @@ final class LossCount {
   }
 
   /** What the log has counted. Ask only once {@link #first} has completed. */
-  Ledger.Loss totals() {
+  IntentLogReader.Loss totals() {
     return counted.join();
   }
 
@@ -235,8 +238,8 @@ final class LossCount {
             .filter(one -> one.outcome() == Outcome.COMMITTED)
             .sorted(Comparator.comparingLong(position))
             .toList();
-    Ledger.Loss totals =
-        new Ledger.Loss(lost.size(), LostAmounts.of(lost.stream()), lost, 0, false);
+    IntentLogReader.Loss totals =
+        new IntentLogReader.Loss(lost.size(), LostAmounts.of(lost.stream()), lost, 0, false);
     return lost.stream()
         .findFirst()
         .map(first -> new Found(first, position.applyAsLong(first), lost.size() == 1, totals));
@@ -264,7 +267,7 @@ final class LossCount {
     Map<String, Long> newest = new LinkedHashMap<>();
     looks.forEach(look -> newest.put(look.copy(), look.own()));
     Window verified = audit.windows().verified();
-    Exhibit.Fork fork = due.known().fork();
+    LossExhibit.Fork fork = due.known().fork();
     boolean beginsLater = fork == null || !fork.builtOn().lacks(verified.heartbeat());
     return new LastCommits(loop, auditors, ledger)
         .first(verified, newest, this::isLost)
@@ -272,7 +275,7 @@ final class LossCount {
   }
 
   /** Whether the history has shown a transfer of the log, so that its commit may be sound. */
-  private boolean mayBeOnlyItsReceipt(Transfer lost, Ledger.Loss inTheLog, boolean seen) {
+  private boolean mayBeOnlyItsReceipt(Transfer lost, IntentLogReader.Loss inTheLog, boolean seen) {
     Long floor = audit.progress().join().floors().get(lost.stream());
     boolean verified =
         floor == null
@@ -319,9 +322,9 @@ final class LossCount {
                       .orElse(byReplies ? one.version() : 0);
           List<Transfer> told = List.copyOf(lost.values());
           long amount = LostAmounts.of(told.stream());
-          Ledger.Loss totals =
+          IntentLogReader.Loss totals =
               told.size() > loss.transfers()
-                  ? new Ledger.Loss(told.size(), amount, told, loss.highest(), false)
+                  ? new IntentLogReader.Loss(told.size(), amount, told, loss.highest(), false)
                   : loss;
           boolean inOrder = !hasUnplaced(told);
           // Until the log has closed, an earlier transfer may not have been due yet.

@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.loss;
 
-import io.ledgerwatch.harness.search.SlotReader;
-
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Store;
@@ -9,14 +7,16 @@ import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Dispute;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.exhibit.DisputeExhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Slot;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -26,6 +26,7 @@ import io.ledgerwatch.harness.facts.Chain;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Shown;
 import io.ledgerwatch.harness.loss.LossCount.Found;
+import io.ledgerwatch.harness.search.SlotReader;
 import io.ledgerwatch.harness.search.SlotReader.Due;
 import io.ledgerwatch.harness.search.SlotReader.Look;
 import io.ledgerwatch.wire.Loop;
@@ -64,7 +65,7 @@ public final class LossExaminer {
 
   /** What the rest of the audit knows. When it changes, the slots are looked at again. */
   public record Known(
-      Exhibit.@Nullable Fork fork,
+      LossExhibit.@Nullable Fork fork,
       List<Dispute> disputes,
       List<Transfer> marks,
       boolean logClosed,
@@ -78,7 +79,7 @@ public final class LossExaminer {
   private final Loop loop;
   private final Auditors auditors;
   private final Layout layout;
-  private final Ledger ledger;
+  private final IntentLogReader ledger;
   private final Audit audit;
   private final FactKeeper keeper;
   private final int slots;
@@ -102,7 +103,7 @@ public final class LossExaminer {
   public LossExaminer(
       Store store,
       Auditors auditors,
-      Ledger ledger,
+      IntentLogReader ledger,
       Audit audit,
       FactKeeper keeper,
       int slots,
@@ -201,7 +202,7 @@ public final class LossExaminer {
   }
 
   private CompletableFuture<Void> examine(
-      Exhibit.@Nullable Fork fork, List<Dispute> disputes, Instant since) {
+      LossExhibit.@Nullable Fork fork, List<Dispute> disputes, Instant since) {
     return reader
         .lookAtAll()
         .thenCompose(
@@ -230,7 +231,7 @@ public final class LossExaminer {
    * transfers, unless nothing has shown in time what is wrong. The count then waits for the close.
    */
   private CompletableFuture<Void> examine(
-      List<Look> current, List<Look> looks, Exhibit.@Nullable Fork fork, Instant since) {
+      List<Look> current, List<Look> looks, LossExhibit.@Nullable Fork fork, Instant since) {
     Due due = current.stream().findFirst().map(Look::due).orElse(null);
     boolean inPart =
         due != null
@@ -320,7 +321,7 @@ public final class LossExaminer {
   private CompletableFuture<Void> examine(
       Map<Look, Map<Long, long[]>> members,
       List<Look> looks,
-      Exhibit.@Nullable Fork fork,
+      LossExhibit.@Nullable Fork fork,
       Instant since) {
     if (members.isEmpty()) {
       return CompletableFuture.completedFuture(null);
@@ -352,7 +353,7 @@ public final class LossExaminer {
       Map<Look, Map<Long, long[]>> members,
       Due due,
       List<Look> looks,
-      Exhibit.@Nullable Fork fork,
+      LossExhibit.@Nullable Fork fork,
       Instant since) {
     IntFunction<LossCount> counts =
         holders ->
@@ -417,16 +418,16 @@ public final class LossExaminer {
         .thenCompose(found -> count.withStart(found, abandoned));
   }
 
-  private static boolean mayFollow(Found found, Exhibit.Fork fork) {
+  private static boolean mayFollow(Found found, LossExhibit.Fork fork) {
     return found.position() == 0 || found.position() > fork.builtOn().floor();
   }
 
   /** Ends a look that names no lost transfer. A fork is filed all the same, with these totals. */
   private void noneNamed(
-      Ledger.Loss totals,
+      IntentLogReader.Loss totals,
       Known then,
       List<Look> looks,
-      Exhibit.@Nullable Fork fork,
+      LossExhibit.@Nullable Fork fork,
       Instant since) {
     firstSeen = null;
     spreading = false;
@@ -446,7 +447,7 @@ public final class LossExaminer {
     looked(then, totals.exact(), concernsNoCopy || everyCopy);
     if (fork != null) {
       file(
-          new Exhibit.Loss(
+          new LossExhibit(
               fork,
               null,
               0,
@@ -457,7 +458,7 @@ public final class LossExaminer {
               mayBeUnlisted(fork, looks) ? List.of() : views,
               false,
               totals.mayEndLater(),
-              Exhibit.NoReply.NONE),
+              LossExhibit.NoReply.NONE),
           since);
     }
   }
@@ -466,7 +467,7 @@ public final class LossExaminer {
    * Whether a member that is away may have kept the lost heartbeats out of its history. The others
    * would then never have been given them, so nothing shows that they lost any.
    */
-  private boolean mayBeUnlisted(Exhibit.Fork fork, List<Look> looks) {
+  private boolean mayBeUnlisted(LossExhibit.Fork fork, List<Look> looks) {
     Windows windows = audit.windows();
     boolean listed =
         fork.builtOn().lacks(windows.verified().heartbeat())
@@ -488,7 +489,7 @@ public final class LossExaminer {
   }
 
   /** How far the audit has read is no such bound, unless it has read a heartbeat that is lost. */
-  private long pastTheLoss(List<Look> looks, Exhibit.@Nullable Fork fork) {
+  private long pastTheLoss(List<Look> looks, LossExhibit.@Nullable Fork fork) {
     Windows windows = audit.windows();
     boolean known =
         looks.stream()
@@ -513,7 +514,7 @@ public final class LossExaminer {
       List<Slot> views,
       Known then,
       long bound,
-      Exhibit.@Nullable Fork fork,
+      LossExhibit.@Nullable Fork fork,
       Instant since) {
     Transfer first = found.first();
     long key = Streams.slotKey(first.stream(), first.sequence(), slots);
@@ -533,7 +534,7 @@ public final class LossExaminer {
             || TransferId.of(first).equals(firstSeen);
     firstSeen = TransferId.of(first);
     if (confirmed) {
-      Ledger.Loss totals = found.totals();
+      IntentLogReader.Loss totals = found.totals();
       long verified = then.disputes().isEmpty() ? audit.progress().position() : 0;
       // Only known outcomes are counted, and until the log closes more can come.
       boolean exact = totals.exact() && then.logClosed();
@@ -548,8 +549,8 @@ public final class LossExaminer {
                   .filter(slot -> slot.current() && layout.members().contains(slot.copy()))
                   .count()
               > members.size();
-      Exhibit.Loss counted =
-          new Exhibit.Loss(
+      LossExhibit counted =
+          new LossExhibit(
               fork,
               first,
               found.position(),
@@ -582,11 +583,11 @@ public final class LossExaminer {
    * A lower bound falls as the log drops its oldest records. The earlier one still holds, and must
    * not keep out the exhibit of a look that has reached more copies.
    */
-  private Finding.Lost highest(Finding.Lost counted, Exhibit.@Nullable Fork fork) {
+  private Finding.Lost highest(Finding.Lost counted, LossExhibit.@Nullable Fork fork) {
     return keeper
         .facts()
         .loss()
-        .map(Exhibit.Loss::lost)
+        .map(LossExhibit::lost)
         .filter(earlier -> fork != null && !counted.exact() && !earlier.exact())
         .filter(earlier -> earlier.transfers() > counted.transfers())
         .orElse(counted);
@@ -599,7 +600,7 @@ public final class LossExaminer {
             .facts()
             .loss()
             .filter(loss -> first.equals(loss.first()))
-            .map(Exhibit.Loss::slots)
+            .map(LossExhibit::slots)
             .orElse(List.of());
     return layout.copies().stream()
         .flatMap(
@@ -611,7 +612,7 @@ public final class LossExaminer {
         .toList();
   }
 
-  private void file(Exhibit.Loss loss, Instant since) {
+  private void file(LossExhibit loss, Instant since) {
     List<String> steps =
         List.of(
             loss.fork() == null
@@ -638,7 +639,7 @@ public final class LossExaminer {
               boolean bounded =
                   looks.stream().anyMatch(look -> layout.hasMembersPositions(look.copy()));
               long through = bounded ? upperBound(looks) : Finding.UNBOUNDED;
-              Exhibit exhibit = new Exhibit.Disputed(dispute, position, through, views);
+              Exhibit exhibit = new DisputeExhibit(dispute, position, through, views);
               keeper.file(
                   List.of(exhibit),
                   Check.LEDGER,

@@ -1,18 +1,23 @@
 package io.ledgerwatch.harness.loss;
 
-import io.ledgerwatch.harness.search.ChangedReceipts;
-import io.ledgerwatch.harness.search.Looks;
-
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.exhibit.BranchExhibit;
+import io.ledgerwatch.audit.exhibit.CopyStateMismatch;
+import io.ledgerwatch.audit.exhibit.DisputeExhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.MemberRollback;
+import io.ledgerwatch.audit.exhibit.ReadsExhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
-import io.ledgerwatch.harness.loss.RemainsExaminer.Cause;
+import io.ledgerwatch.harness.loss.CopyStateExaminer.Cause;
+import io.ledgerwatch.harness.search.ChangedReceipts;
+import io.ledgerwatch.harness.search.Looks;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -50,7 +55,7 @@ public final class OffChain {
   private final Map<String, Watch> rowByRow = new LinkedHashMap<>();
 
   private final Looks branchLooks;
-  private final LapseExaminer lapses;
+  private final MemberRollbackExaminer lapses;
   private final Looks lapseLooks;
   private final SurvivorExaminer survivors;
   private final List<VanishedTransfers> vanished;
@@ -58,13 +63,13 @@ public final class OffChain {
 
   /** One copy, and since when its history has been checked through the same window. */
   private final class Watch {
-    final RemainsExaminer examiner;
+    final CopyStateExaminer examiner;
     final Looks looks = new Looks(loop);
     long window;
     long since = loop.nanoTime();
     boolean unexplained;
 
-    Watch(RemainsExaminer examiner) {
+    Watch(CopyStateExaminer examiner) {
       this.examiner = examiner;
     }
 
@@ -88,7 +93,7 @@ public final class OffChain {
     keeper = source.keeper();
     branches = new BranchExaminer(source);
     branchLooks = new Looks(loop);
-    lapses = new LapseExaminer(source);
+    lapses = new MemberRollbackExaminer(source);
     lapseLooks = new Looks(loop);
     survivors = new SurvivorExaminer(source);
     vanished =
@@ -105,7 +110,7 @@ public final class OffChain {
             .toList();
     for (String copy : source.auditors().layout().copies()) {
       (source.auditors().layout().kind(copy).atomic() ? watches : rowByRow)
-          .put(copy, new Watch(new RemainsExaminer(source, copy)));
+          .put(copy, new Watch(new CopyStateExaminer(source, copy)));
     }
   }
 
@@ -178,7 +183,7 @@ public final class OffChain {
     boolean noCause =
         facts.suspicion() != null
             && (stuck || !facts.filings().isEmpty())
-            && facts.filings().stream().allMatch(one -> one.exhibit() instanceof Exhibit.Remains);
+            && facts.filings().stream().allMatch(one -> one.exhibit() instanceof CopyStateMismatch);
     watches.forEach(
         (copy, watch) -> {
           Window read = lastRead(copy);
@@ -236,7 +241,7 @@ public final class OffChain {
 
   /** After a loss, a copy may lack the verified snapshot itself. */
   private boolean judgesRows() {
-    return !hasFiled(one -> one.showsALoss() || one instanceof Exhibit.Lapse);
+    return !hasFiled(one -> one.showsALoss() || one instanceof MemberRollback);
   }
 
   private Window lastRead(String copy) {
@@ -259,7 +264,7 @@ public final class OffChain {
     LongSummaryStatistics read =
         watches.values().stream().mapToLong(one -> one.window).summaryStatistics();
     return read.getMax() - read.getMin() <= 4 * MISSED_WINDOWS
-        && keeper.facts().loss().map(Exhibit.Loss::fork).isEmpty();
+        && keeper.facts().loss().map(LossExhibit::fork).isEmpty();
   }
 
   /** Whether something shows that some member lacks an acknowledged write. */
@@ -269,10 +274,10 @@ public final class OffChain {
         || hasFiled(
             one ->
                 one.showsALoss()
-                    || one instanceof Exhibit.Lapse
-                    || one instanceof Exhibit.Reads
-                    || one instanceof Exhibit.Disputed
-                    || one instanceof Exhibit.Branch);
+                    || one instanceof MemberRollback
+                    || one instanceof ReadsExhibit
+                    || one instanceof DisputeExhibit
+                    || one instanceof BranchExhibit);
   }
 
   private boolean hasFiled(Predicate<Exhibit> test) {

@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.loss;
 
-import io.ledgerwatch.harness.search.Looks;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.ShardLogs;
@@ -12,15 +10,16 @@ import io.ledgerwatch.audit.LostAmounts;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.ShardLossExhibit;
 import io.ledgerwatch.audit.join.RecentReceipts;
 import io.ledgerwatch.audit.judge.Anomaly;
-import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.search.ShardSearch;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.facts.Chain;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.search.Looks;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.Collections;
@@ -105,7 +104,7 @@ public final class ShardExaminer {
 
   /** Whether a loss is known in full. What came after it may never be readable, or settled. */
   public boolean hasFoundALoss() {
-    return source.filed(Exhibit.ShardLoss.class).findAny().isPresent() && idle();
+    return source.filed(ShardLossExhibit.class).findAny().isPresent() && idle();
   }
 
   public void advance() {
@@ -126,7 +125,7 @@ public final class ShardExaminer {
 
   /** Says whether it has left nothing for the next. */
   private CompletableFuture<Boolean> look() {
-    if (source.filed(Exhibit.ShardLoss.class).findAny().isPresent()) {
+    if (source.filed(ShardLossExhibit.class).findAny().isPresent()) {
       return completedFuture(true);
     }
     List<String> copies = source.writers();
@@ -164,11 +163,11 @@ public final class ShardExaminer {
       return completedFuture(
           false); // The lost commits may all lie above what this copy has reached.
     }
-    List<Exhibit.Setback> setbacks =
+    List<ShardLossExhibit.Setback> setbacks =
         back.stream()
             .map(
                 i ->
-                    new Exhibit.Setback(
+                    new ShardLossExhibit.Setback(
                         logs.names().get(i), kept.get(i), old.entries.get(i).through))
             .toList();
     long through = next.newest;
@@ -185,7 +184,7 @@ public final class ShardExaminer {
                                   .ledger()
                                   .past()
                                   .between(after, Math.min(through, old.readThrough));
-                          List<Exhibit.Remnant> damaged =
+                          List<ShardLossExhibit.Remnant> damaged =
                               new ShardSearch(source.bank(), source.slots(), applied, seen)
                                   .damaged();
                           if (damaged.isEmpty()) {
@@ -236,10 +235,10 @@ public final class ShardExaminer {
 
   private CompletableFuture<Boolean> file(
       Supplier<CompletableFuture<List<String>>> goneBack,
-      List<Exhibit.Setback> setbacks,
-      List<Exhibit.Remnant> damaged,
+      List<ShardLossExhibit.Setback> setbacks,
+      List<ShardLossExhibit.Remnant> damaged,
       long seenThrough) {
-    Exhibit.Remnant first = damaged.get(0);
+    ShardLossExhibit.Remnant first = damaged.get(0);
     keeper.suspect(Check.HEARTBEAT, first.version());
     if (suspected != first.version()) {
       suspected = first.version();
@@ -270,7 +269,7 @@ public final class ShardExaminer {
               Finding.Lost lost =
                   new Finding.Lost(told.size(), LostAmounts.of(told.stream()), false);
               keeper.file(
-                  List.of(new Exhibit.ShardLoss(setbacks, first, seenThrough, lost, copies)),
+                  List.of(new ShardLossExhibit(setbacks, first, seenThrough, lost, copies)),
                   Check.HEARTBEAT,
                   keeper.now(),
                   STEPS);

@@ -1,13 +1,12 @@
 package io.ledgerwatch.harness.loss;
 
-import io.ledgerwatch.harness.search.Looks;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.SurvivorExhibit;
 import io.ledgerwatch.audit.join.RecentReceipts;
-import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.offchain.SurvivorSearch;
 import io.ledgerwatch.harness.Futures;
@@ -15,6 +14,7 @@ import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.harness.search.Looks;
 import io.ledgerwatch.wire.Loop;
 import java.util.HashSet;
 import java.util.List;
@@ -58,7 +58,7 @@ final class SurvivorExaminer {
 
   void advance() {
     if (!idle()) {
-      Exhibit.Loss loss = loss().orElseThrow();
+      LossExhibit loss = loss().orElseThrow();
       looks.start(
           true,
           () -> {
@@ -68,11 +68,11 @@ final class SurvivorExaminer {
     }
   }
 
-  private Optional<Exhibit.Loss> loss() {
+  private Optional<LossExhibit> loss() {
     return keeper.facts().loss().filter(loss -> loss.lost().exact() && source.hasRoomForTheLog());
   }
 
-  private List<String> owed(Exhibit.Loss loss) {
+  private List<String> owed(LossExhibit loss) {
     return keeper.facts().coverage().unweighed(keeper.judge().setting(), loss).stream()
         .filter(this::isMember)
         .toList();
@@ -82,7 +82,7 @@ final class SurvivorExaminer {
     return source.writers().contains(copy);
   }
 
-  private CompletableFuture<Void> look(String copy, Exhibit.Loss loss) {
+  private CompletableFuture<Void> look(String copy, LossExhibit loss) {
     Window verified = source.audit().windows().verified();
     Progress progress = source.audit().progress();
 
@@ -113,7 +113,7 @@ final class SurvivorExaminer {
 
   /** A copy with no receipt left has none without its legs, however far back the log reaches. */
   private Optional<CopySource.Weighed> unlessBare(
-      Optional<CopySource.Weighed> now, String copy, Exhibit.Loss loss) {
+      Optional<CopySource.Weighed> now, String copy, LossExhibit loss) {
     if (now.isPresent()
         && now.get().now().reached().values().stream().allMatch(slot -> slot == 0)) {
       weighed(copy, loss);
@@ -123,7 +123,7 @@ final class SurvivorExaminer {
   }
 
   private CompletableFuture<Void> judge(
-      String copy, SurvivorSearch search, Window verified, Exhibit.Loss loss) {
+      String copy, SurvivorSearch search, Window verified, LossExhibit loss) {
     return CompletableFuture.supplyAsync(search::isWhole, source.slowWork())
         .thenComposeAsync(
             whole -> {
@@ -138,10 +138,10 @@ final class SurvivorExaminer {
   }
 
   private CompletableFuture<Void> file(
-      String copy, SurvivorSearch search, Window verified, Exhibit.Loss loss) {
+      String copy, SurvivorSearch search, Window verified, LossExhibit loss) {
     List<RecentReceipts.Place> past = source.audit().ledger().past().latest();
     long lostAt = keeper.judge().anomalies(loss).get(0).badAt();
-    CompletableFuture<Exhibit.Survivor> found =
+    CompletableFuture<SurvivorExhibit> found =
         source.fitsInMemory()
             ? source
                 .rows(verified)
@@ -155,7 +155,7 @@ final class SurvivorExaminer {
         loop);
   }
 
-  private void weighed(String member, Exhibit.Loss loss) {
+  private void weighed(String member, LossExhibit loss) {
     List<String> copies =
         keeper.judge().setting().copies().stream()
             .filter(copy -> copy.equals(member) || !isMember(copy))

@@ -1,12 +1,11 @@
 package io.ledgerwatch.harness.loss;
 
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.exhibit.Exhibit;
-import io.ledgerwatch.audit.exhibit.Exhibit.NoReply;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit.NoReply;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.loss.LossCount.Found;
 import java.util.Map;
@@ -31,18 +30,13 @@ record UnansweredLosses(CopySource source) {
   }
 
   /** Those that the audit had read in a window before the store lost it. */
-  private CompletableFuture<Found> withListed(Found found, Exhibit.@Nullable Fork fork) {
+  private CompletableFuture<Found> withListed(Found found, LossExhibit.@Nullable Fork fork) {
     Map<TransferId, Long> listed = source.audit().ledger().settledAt();
     // In a window that survived, it is an aborted commit and no part of the loss.
     long survived =
         fork == null
             ? Long.MAX_VALUE
-            : source
-                .keeper()
-                .facts()
-                .loss()
-                .map(Exhibit.Loss::after)
-                .orElse(fork.builtOn().floor());
+            : source.keeper().facts().loss().map(LossExhibit::after).orElse(fork.builtOn().floor());
     listed.values().removeIf(position -> position <= survived);
     if (listed.isEmpty()) {
       return completedFuture(found);
@@ -68,7 +62,7 @@ record UnansweredLosses(CopySource source) {
    * If only its reply places the first transfer, any that was in flight beside it may have come
    * first. A history that shows the start lists those too.
    */
-  private CompletableFuture<Found> withUnlisted(Found found, Exhibit.@Nullable Fork fork) {
+  private CompletableFuture<Found> withUnlisted(Found found, LossExhibit.@Nullable Fork fork) {
     Audit audit = source.audit();
     if (!source.auditors().layout().repliesHavePositions()
         || !found.startKnown()
@@ -96,7 +90,7 @@ record UnansweredLosses(CopySource source) {
 
   /** What an earlier look found stays true, though a new audit no longer has what showed it. */
   private Found withFiled(Found found) {
-    Exhibit.Loss filed = source.keeper().facts().loss().orElse(null);
+    LossExhibit filed = source.keeper().facts().loss().orElse(null);
     if (filed == null || found.unanswered().first() != null) {
       return found;
     }

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.loss;
 
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.CopyKind;
@@ -10,8 +9,9 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.audit.exhibit.BranchExhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
 import io.ledgerwatch.audit.judge.BranchRule;
-import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.offchain.HistoryTail;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.facts.Chain;
@@ -25,8 +25,8 @@ import java.util.concurrent.CompletableFuture;
  */
 record UnlistedCommits(CopySource source) {
   /** Present if the member's history leaves out the write of a branch, or must by its settings. */
-  CompletableFuture<Optional<Exhibit.Unlisted>> of(
-      Exhibit.Branch branch, HistoryTail tail, Window verified) {
+  CompletableFuture<Optional<BranchExhibit.Unlisted>> of(
+      BranchExhibit branch, HistoryTail tail, Window verified) {
     String copy = branch.copy();
     Transfer transfer = branch.transfer();
     if (source.store().kind(copy).history() != CopyKind.History.OWN
@@ -65,7 +65,7 @@ record UnlistedCommits(CopySource source) {
 
   /** In another life it may have been restored, later than the others, and its history with it. */
   private CompletableFuture<Boolean> leftOutAHeartbeat(String copy, HistoryTail tail) {
-    Exhibit.Fork fork = source.keeper().facts().fork();
+    LossExhibit.Fork fork = source.keeper().facts().fork();
     return holder()
         .filter(one -> one.copy().equals(copy) && !one.life().isEmpty())
         .filter(one -> fork != null && tail.passesOver(fork.acknowledged()))
@@ -77,7 +77,7 @@ record UnlistedCommits(CopySource source) {
    * Only a history that is served whole, and goes on from the verified heartbeat, can show that.
    */
   private CompletableFuture<Boolean> isLeftOut(
-      Exhibit.Branch branch, Transfer transfer, Window verified) {
+      BranchExhibit branch, Transfer transfer, Window verified) {
     Heartbeat anchor = verified.heartbeat();
     if (BranchRule.side(branch).shows().lacks(anchor)) {
       return completedFuture(false);
@@ -92,10 +92,10 @@ record UnlistedCommits(CopySource source) {
                     .isPresent());
   }
 
-  private Optional<Exhibit.Unlisted> unlisted(String copy, Mishaps told) {
+  private Optional<BranchExhibit.Unlisted> unlisted(String copy, Mishaps told) {
     var windows = source.audit().windows();
     return Optional.of(
-        new Exhibit.Unlisted(
+        new BranchExhibit.Unlisted(
             told.unfit(), windows.position(windows.lastAgreed(copy)), Finding.UNBOUNDED));
   }
 }

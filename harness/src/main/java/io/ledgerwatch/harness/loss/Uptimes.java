@@ -1,12 +1,11 @@
 package io.ledgerwatch.harness.loss;
 
-import io.ledgerwatch.harness.search.Looks;
-
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Shown;
 import io.ledgerwatch.harness.facts.Tails;
+import io.ledgerwatch.harness.search.Looks;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

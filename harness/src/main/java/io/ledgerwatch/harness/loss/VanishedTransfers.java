@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.loss;
 
-import io.ledgerwatch.harness.search.Looks;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.audit.Check;
@@ -12,7 +10,8 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.copy.Present;
-import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.CopyStateMismatch;
+import io.ledgerwatch.audit.exhibit.VanishedExhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Grouping;
 import io.ledgerwatch.audit.offchain.Unverified;
@@ -22,6 +21,7 @@ import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.loss.LossCount.Found;
 import io.ledgerwatch.harness.loss.OverwrittenSlots.Slots;
+import io.ledgerwatch.harness.search.Looks;
 import io.ledgerwatch.harness.search.SlotReader.Due;
 import java.util.Arrays;
 import java.util.Collections;
@@ -102,7 +102,7 @@ final class VanishedTransfers {
    */
   private boolean hasStrayBalances() {
     return source
-        .filed(Exhibit.Remains.class)
+        .filed(CopyStateMismatch.class)
         .filter(remains -> remains.copy().equals(copy) && remains.mishaps().local() == null)
         .flatMap(remains -> keeper.judge().anomalies(remains).stream())
         .anyMatch(anomaly -> anomaly.kind() != Kind.ABORTED_COMMIT && anomaly.commit() == null);
@@ -121,7 +121,7 @@ final class VanishedTransfers {
       judged = facts.filings();
       List<Filing> others =
           facts.filings().stream()
-              .filter(one -> !(one.exhibit() instanceof Exhibit.Vanished))
+              .filter(one -> !(one.exhibit() instanceof VanishedExhibit))
               .toList();
       List<Finding> own =
           Grouping.entries(keeper.judge(), others, facts.coverage()).stream()
@@ -184,8 +184,8 @@ final class VanishedTransfers {
                         .thenAcceptAsync(found -> take(question, found), audit.scope()));
   }
 
-  private void take(Question question, Optional<Exhibit.Vanished> found) {
-    Optional<Transfer> first = found.map(Exhibit.Vanished::first);
+  private void take(Question question, Optional<VanishedExhibit> found) {
+    Optional<Transfer> first = found.map(VanishedExhibit::first);
     boolean confirmed = first.isEmpty() || first.equals(lastFound);
     lastFound = first;
     if (confirmed) {
@@ -195,18 +195,18 @@ final class VanishedTransfers {
   }
 
   /** Where the slots as they are now cannot name the first lost transfer, earlier ones may. */
-  private CompletableFuture<Optional<Exhibit.Vanished>> searchNowAndEarlier(
+  private CompletableFuture<Optional<VanishedExhibit>> searchNowAndEarlier(
       Present now, Due due, long wrongAt) {
     return search(Slots.of(now), due, wrongAt)
         .thenComposeAsync(
             current ->
-                current.filter(Exhibit.Vanished::isTheFirst).isPresent()
+                current.filter(VanishedExhibit::isTheFirst).isPresent()
                     ? completedFuture(current)
                     : searchEarlier(now, due, wrongAt).thenApply(found -> found.or(() -> current)),
             audit.scope());
   }
 
-  private CompletableFuture<Optional<Exhibit.Vanished>> searchEarlier(
+  private CompletableFuture<Optional<VanishedExhibit>> searchEarlier(
       Present now, Due due, long wrongAt) {
     return new OverwrittenSlots(source, copy, now, wrongAt)
         .read()
@@ -218,7 +218,7 @@ final class VanishedTransfers {
             audit.scope());
   }
 
-  private CompletableFuture<Optional<Exhibit.Vanished>> search(Slots then, Due due, long before) {
+  private CompletableFuture<Optional<VanishedExhibit>> search(Slots then, Due due, long before) {
     Map<Long, long[]> rings = then.slots().rings(source.slots());
     return new LossCount(
             source.auditors(), source.ledger(), audit, source.bank(), source.slots(), rings, due)
@@ -258,7 +258,7 @@ final class VanishedTransfers {
         < Unverified.floors(audit.progress().join()).getOrDefault(transfer.stream(), 0L);
   }
 
-  private CompletableFuture<Optional<Exhibit.Vanished>> witnessed(
+  private CompletableFuture<Optional<VanishedExhibit>> witnessed(
       Present now, Found found, long wrongAt, boolean isTheStart) {
     Transfer first = found.first();
     long key = Streams.slotKey(first.stream(), first.sequence(), source.slots());
@@ -271,7 +271,7 @@ final class VanishedTransfers {
                     .filter(row -> !row.getKey().equals(copy))
                     .map(
                         row ->
-                            new Exhibit.Vanished(
+                            new VanishedExhibit(
                                 copy,
                                 first,
                                 through,

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.loss;
 
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.audit.Transfer;

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.pacing;
 
-
 import java.time.Duration;
 import java.util.Map;
 import java.util.NavigableMap;

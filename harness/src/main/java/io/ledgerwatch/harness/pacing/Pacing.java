@@ -1,10 +1,5 @@
 package io.ledgerwatch.harness.pacing;
 
-import io.ledgerwatch.harness.lead.HeardWorkers;
-import io.ledgerwatch.harness.lead.Heartbeats;
-import io.ledgerwatch.harness.lead.Pin;
-import io.ledgerwatch.harness.lead.ReaderWatch;
-
 import io.ledgerwatch.audit.Pace;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
@@ -14,6 +9,10 @@ import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.AuditStatus;
 import io.ledgerwatch.harness.check.SnapshotPeriod;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.lead.HeardWorkers;
+import io.ledgerwatch.harness.lead.Heartbeats;
+import io.ledgerwatch.harness.lead.Pin;
+import io.ledgerwatch.harness.lead.ReaderWatch;
 import io.ledgerwatch.harness.reads.Reading;
 import io.ledgerwatch.harness.worker.Load;
 import io.ledgerwatch.wire.Loop;

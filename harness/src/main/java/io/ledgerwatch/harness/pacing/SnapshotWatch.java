@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.pacing;
 
-
 import io.ledgerwatch.harness.check.SnapshotPeriod;
 import io.ledgerwatch.harness.check.Stage;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.pacing;
 
-
 import io.ledgerwatch.audit.Pace;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.check.Stage;

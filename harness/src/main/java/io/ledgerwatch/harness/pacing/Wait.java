@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.pacing;
 
-
 /**
  * How long some work took, and the rate of the load that went with it. Only trying a lower rate
  * tells whether the load is the cause.

@@ -3,6 +3,8 @@ package io.ledgerwatch.harness.search;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -22,7 +24,7 @@ record AddedRows(Loop loop, Auditors auditors, Windows windows, Setting setting)
   private static final Duration LIMIT = Duration.ofSeconds(5);
 
   /** The step that added a wrong row; empty for any other row, and if no read places it. */
-  CompletableFuture<Optional<Exhibit>> place(Exhibit.Row row) {
+  CompletableFuture<Optional<Exhibit>> place(RowExhibit row) {
     String value = row.observations().get(row.observations().size() - 1).value();
     if (setting.listsCommits() || setting.bank().has(row.key()) || value == null) {
       return CompletableFuture.completedFuture(Optional.empty());
@@ -63,9 +65,16 @@ record AddedRows(Loop loop, Auditors auditors, Windows windows, Setting setting)
             loop);
   }
 
-  private static Exhibit step(Exhibit.Row row, String value, long at) {
+  private static Exhibit step(RowExhibit row, String value, long at) {
     List<Exhibit.Change> added = List.of(new Exhibit.Change(at, row.key(), null, value));
-    return new Exhibit.Step(
-        row.copy(), Exhibit.Grain.READS, at, at, List.of(row.key()), added, List.of(), List.of());
+    return new StepExhibit(
+        row.copy(),
+        StepExhibit.Grain.READS,
+        at,
+        at,
+        List.of(row.key()),
+        added,
+        List.of(),
+        List.of());
   }
 }

@@ -6,7 +6,7 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.exhibit.Exhibit;
-import io.ledgerwatch.audit.exhibit.Exhibit.Placement;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
 import io.ledgerwatch.audit.search.WindowSearch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,19 +26,19 @@ record AppliedAborts(
   CompletableFuture<List<Exhibit>> count(List<Exhibit> exhibits) {
     List<Exhibit> first =
         exhibits.stream()
-            .filter(one -> one instanceof Placement found && isAborted(found.logged()))
+            .filter(one -> one instanceof PlacementExhibit found && isAborted(found.logged()))
             .limit(1)
             .toList();
     return Placements.each(
         exhibits, one -> first.contains(one) ? count(one) : completedFuture(one));
   }
 
-  private CompletableFuture<Exhibit> count(Placement first) {
+  private CompletableFuture<Exhibit> count(PlacementExhibit first) {
     return CompletableFuture.supplyAsync(() -> search.shownLike(first.id()), slowWork)
         .thenCompose(log)
         .thenApply(
             records ->
-                new Placement(
+                new PlacementExhibit(
                     first.id(),
                     first.logged(),
                     first.copies(),

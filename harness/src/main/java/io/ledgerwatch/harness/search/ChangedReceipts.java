@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.search;
 
-import io.ledgerwatch.harness.loss.CopySource;
-
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Check;
@@ -9,6 +7,8 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.audit.search.SlotSearch;
 import io.ledgerwatch.audit.workload.Workload;
@@ -16,6 +16,7 @@ import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.check.Windows;
 import io.ledgerwatch.harness.facts.RunEpochs;
+import io.ledgerwatch.harness.loss.CopySource;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,7 +70,7 @@ public final class ChangedReceipts {
   private boolean isBlamedAlone() {
     return source
         .filed(Exhibit.class)
-        .filter(one -> one instanceof Exhibit.Step || one instanceof Exhibit.Placement)
+        .filter(one -> one instanceof StepExhibit || one instanceof PlacementExhibit)
         .flatMap(one -> source.keeper().judge().anomalies(one).stream())
         .anyMatch(one -> one.copies().equals(List.of(copy)));
   }

@@ -7,9 +7,9 @@ import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Placement;
-import io.ledgerwatch.audit.exhibit.Exhibit.Shown;
-import io.ledgerwatch.audit.exhibit.Exhibit.Write;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit.Shown;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit.Write;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -36,7 +36,7 @@ record EarlierReceipts(Loop loop, Auditors auditors, Judge judge, Windows window
     return Placements.each(exhibits, this::add);
   }
 
-  private CompletableFuture<Exhibit> add(Placement placement) {
+  private CompletableFuture<Exhibit> add(PlacementExhibit placement) {
     List<Shown> showing =
         placement.copies().stream().filter(shown -> !shown.receipts().isEmpty()).toList();
     if (showing.isEmpty()
@@ -73,14 +73,14 @@ record EarlierReceipts(Loop loop, Auditors auditors, Judge judge, Windows window
   }
 
   /** The copies that have it early and those that have it late differ by the window's start. */
-  private Placement place(Placement placement, Map<String, Optional<Change>> found) {
+  private PlacementExhibit place(PlacementExhibit placement, Map<String, Optional<Change>> found) {
     return found.entrySet().stream()
         .filter(one -> auditors.layout().hasMembersPositions(one.getKey()))
         .flatMap(one -> one.getValue().stream())
         .findFirst()
         .map(
             first ->
-                new Placement(
+                new PlacementExhibit(
                     placement.id(),
                     placement.logged(),
                     placement.copies().stream()

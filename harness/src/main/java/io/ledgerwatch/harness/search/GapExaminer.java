@@ -2,10 +2,10 @@ package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.capture.Piece;
-import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
-import io.ledgerwatch.audit.exhibit.Exhibit.Source;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Observation;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Source;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Window;
@@ -33,14 +33,14 @@ record GapExaminer(
   private static final Duration LIMIT = Duration.ofSeconds(3);
 
   /** Replaces the row's first observation, which is the sound copy's value at the end. */
-  CompletableFuture<Exhibit.Row> explain(Exhibit.Row row) {
+  CompletableFuture<RowExhibit> explain(RowExhibit row) {
     String right = row.observations().get(0).value();
     return lastChange(row.key())
         .thenApply(last -> last.filter(change -> Objects.equals(change.after(), right)))
         .thenApply(last -> windows.scale(sound).observe(last.stream().toList()))
         .thenApply(
             change ->
-                new Exhibit.Row(
+                new RowExhibit(
                     row.copy(),
                     row.key(),
                     Stream.concat(

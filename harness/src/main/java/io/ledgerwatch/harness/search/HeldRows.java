@@ -7,9 +7,9 @@ import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Placement;
-import io.ledgerwatch.audit.exhibit.Exhibit.Shown;
-import io.ledgerwatch.audit.exhibit.Exhibit.Step;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit.Shown;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.audit.search.WindowSearch;
@@ -51,13 +51,13 @@ record HeldRows(
   }
 
   private CompletableFuture<Exhibit> add(Exhibit exhibit) {
-    if (exhibit instanceof Placement placement) {
+    if (exhibit instanceof PlacementExhibit placement) {
       return add(placement);
     }
-    return exhibit instanceof Step step ? add(step) : completedFuture(exhibit);
+    return exhibit instanceof StepExhibit step ? add(step) : completedFuture(exhibit);
   }
 
-  private CompletableFuture<Exhibit> add(Step step) {
+  private CompletableFuture<Exhibit> add(StepExhibit step) {
     List<Long> keys = step.writtenOnlyByPeers();
     if (keys.isEmpty() || !auditors.layout().hasOwnSlots(step.copy())) {
       return completedFuture(step);
@@ -72,18 +72,20 @@ record HeldRows(
             });
   }
 
-  private CompletableFuture<Exhibit> add(Placement placement) {
+  private CompletableFuture<Exhibit> add(PlacementExhibit placement) {
     List<Long> keys =
         placement.copies().stream()
             .flatMap(
                 shown ->
                     Stream.concat(
-                        shown.rows().stream(), shown.receipts().stream().map(Exhibit.Write::slot)))
+                        shown.rows().stream(),
+                        shown.receipts().stream().map(PlacementExhibit.Write::slot)))
             .map(Change::key)
             .distinct()
             .toList();
     return Futures.all(placement.copies().stream().map(one -> add(placement, one, keys)).toList())
-        .thenApply(copies -> new Placement(placement.id(), placement.logged(), spokenFor(copies)));
+        .thenApply(
+            copies -> new PlacementExhibit(placement.id(), placement.logged(), spokenFor(copies)));
   }
 
   /** A follower alone is no witness against a member whose slot could not be read. */
@@ -106,7 +108,7 @@ record HeldRows(
     return known;
   }
 
-  private CompletableFuture<Shown> add(Placement placement, Shown shown, List<Long> keys) {
+  private CompletableFuture<Shown> add(PlacementExhibit placement, Shown shown, List<Long> keys) {
     Layout layout = auditors.layout();
     String copy = shown.copy();
     if (keys.isEmpty() || !shown.receipts().isEmpty() || !layout.hasOwnSlots(copy)) {

@@ -1,13 +1,15 @@
 package io.ledgerwatch.harness.search;
 
-import io.ledgerwatch.harness.loss.CopySource;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.ReadsExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.StoredRowExhibit;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.loss.CopySource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,11 +35,11 @@ final class LastingRow implements Rereads.Claim {
   }
 
   private final CopySource source;
-  private final Exhibit.Row row;
-  private final Exhibit.Observation last;
+  private final RowExhibit row;
+  private final RowExhibit.Observation last;
   private boolean cleared;
 
-  LastingRow(CopySource source, Exhibit.Row row) {
+  LastingRow(CopySource source, RowExhibit row) {
     this.source = source;
     this.row = row;
     last = row.observations().get(row.observations().size() - 1);
@@ -73,9 +75,9 @@ final class LastingRow implements Rereads.Claim {
         !Objects.equals(value, last.value())
             || (now.isShared() && !source.auditors().layout().listsCommits(row.copy()));
     if (recovered && !cleared) {
-      Exhibit.Observation again =
-          new Exhibit.Observation(
-              Exhibit.Source.RECOVERED_READ, last.copy(), last.position(), last.exact(), value);
+      RowExhibit.Observation again =
+          new RowExhibit.Observation(
+              RowExhibit.Source.RECOVERED_READ, last.copy(), last.position(), last.exact(), value);
       source.keeper().facts().filings().stream()
           .filter(filing -> filing.exhibit().equals(row))
           .forEach(
@@ -97,7 +99,7 @@ final class LastingRow implements Rereads.Claim {
 
     boolean suspect =
         source
-            .filed(Exhibit.Row.class)
+            .filed(RowExhibit.class)
             .anyMatch(
                 one ->
                     one.key() == misread.key()
@@ -136,15 +138,15 @@ final class LastingRow implements Rereads.Claim {
   }
 
   private static Stream<Misread> answers(Exhibit exhibit) {
-    if (exhibit instanceof Exhibit.Reads reads) {
+    if (exhibit instanceof ReadsExhibit reads) {
       return reads.reads().rows().stream().map(one -> new Misread(one.key(), one.got()));
-    } else if (exhibit instanceof Exhibit.Row wrong) {
+    } else if (exhibit instanceof RowExhibit wrong) {
       return wrong.observations().stream()
-          .filter(one -> one.source() == Exhibit.Source.READ)
+          .filter(one -> one.source() == RowExhibit.Source.READ)
           .limit(1)
           .map(one -> new Misread(wrong.key(), one.value()));
     }
-    return exhibit instanceof Exhibit.Stored slot
+    return exhibit instanceof StoredRowExhibit slot
         ? Stream.of(new Misread(slot.key(), slot.held()))
         : Stream.empty();
   }

@@ -1,13 +1,12 @@
 package io.ledgerwatch.harness.search;
 
-import io.ledgerwatch.harness.loss.CopySource;
-
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.copy.Copies;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.check.Audit;
+import io.ledgerwatch.harness.loss.CopySource;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads one borrower on this node, in the history and the positions of a spare lender. */

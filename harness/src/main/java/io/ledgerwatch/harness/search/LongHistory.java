@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.search;
 
-import io.ledgerwatch.harness.loss.CopySource;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.KeyRange;
@@ -9,6 +7,7 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.offchain.HistoryTail;
+import io.ledgerwatch.harness.loss.CopySource;
 import io.ledgerwatch.wire.Loop;
 import java.util.List;
 import java.util.Optional;

@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.ReadsExhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -53,7 +54,7 @@ final class MissedCommits {
       return;
     }
     for (Filing filing : keeper.facts().filings()) {
-      if (filing.exhibit() instanceof Exhibit.Reads exhibit && exhibit.missed() == null) {
+      if (filing.exhibit() instanceof ReadsExhibit exhibit && exhibit.missed() == null) {
         exhibit.reads().rows().stream()
             .limit(1)
             .filter(MissedCommits::lackedAReceipt)
@@ -68,7 +69,7 @@ final class MissedCommits {
         && Keys.table(row.key()) == Keys.RECEIPTS;
   }
 
-  private void search(String copy, Exhibit.Reads exhibit, WrongReads.Row row) {
+  private void search(String copy, ReadsExhibit exhibit, WrongReads.Row row) {
     Window verified = audit.windows().verified();
     long after = searched.getOrDefault(exhibit.subject(), verified.own(copy));
     long through =
@@ -91,7 +92,7 @@ final class MissedCommits {
               running--;
               capture
                   .flatMap(changes -> overwritten(changes, row))
-                  .map(at -> new Exhibit.Reads(exhibit.reads(), at - 1, at, at))
+                  .map(at -> new ReadsExhibit(exhibit.reads(), at - 1, at, at))
                   .ifPresent(
                       named ->
                           keeper.file(

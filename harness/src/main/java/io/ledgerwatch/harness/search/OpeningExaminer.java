@@ -5,7 +5,7 @@ import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.Tallier;
-import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.Futures;
@@ -28,7 +28,7 @@ public final class OpeningExaminer {
    * The first wrong rows of one copy's pieces, each with a second read. Sound pieces are passed by
    * their tallies.
    */
-  public static CompletableFuture<List<Exhibit.Row>> examine(
+  public static CompletableFuture<List<RowExhibit>> examine(
       Loop loop, Auditors auditors, Judge judge, List<Piece> pieces, long position, int most) {
     if (pieces.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
@@ -68,8 +68,8 @@ public final class OpeningExaminer {
                             .toList()));
   }
 
-  private static CompletableFuture<Exhibit.Row> readAgain(
-      Loop loop, Auditors auditors, RowSearch.Scale scale, Piece piece, Exhibit.Row row) {
+  private static CompletableFuture<RowExhibit> readAgain(
+      Loop loop, Auditors auditors, RowSearch.Scale scale, Piece piece, RowExhibit row) {
     return auditors
         .patience()
         .within(loop, LIMIT, auditors.read(piece.within(KeyRange.single(row.key()))))
@@ -81,7 +81,7 @@ public final class OpeningExaminer {
                             row.with(
                                 List.of(
                                     scale.observe(
-                                        Exhibit.Source.READ,
+                                        RowExhibit.Source.READ,
                                         piece.through(),
                                         RowSearch.values(rows).get(row.key())))))
                     .orElse(row));

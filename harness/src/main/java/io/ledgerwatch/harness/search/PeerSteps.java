@@ -6,7 +6,7 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Step;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.Futures;
@@ -32,17 +32,17 @@ record PeerSteps(Loop loop, Auditors auditors, List<Piece> window, Runnable unan
 
   /** Adds each step for every other copy that now shows just the same. */
   CompletableFuture<List<Exhibit>> add(List<Exhibit> exhibits) {
-    List<Step> steps =
+    List<StepExhibit> steps =
         exhibits.stream()
-            .filter(Step.class::isInstance)
-            .map(Step.class::cast)
-            .filter(step -> step.grain() == Exhibit.Grain.READS)
+            .filter(StepExhibit.class::isInstance)
+            .map(StepExhibit.class::cast)
+            .filter(step -> step.grain() == StepExhibit.Grain.READS)
             // One that no member has placed yet has only its own copy's number.
             .filter(step -> step.position() == step.commit())
             .toList();
-    List<CompletableFuture<List<Step>>> asked = new ArrayList<>();
+    List<CompletableFuture<List<StepExhibit>>> asked = new ArrayList<>();
     for (Piece peer : window) {
-      for (Step step : steps) {
+      for (StepExhibit step : steps) {
         if (steps.stream()
             .noneMatch(its -> its.copy().equals(peer.copy()) && its.commit() == step.commit())) {
           asked.add(
@@ -56,7 +56,7 @@ record PeerSteps(Loop loop, Auditors auditors, List<Piece> window, Runnable unan
                 Stream.concat(exhibits.stream(), found.stream().flatMap(List::stream)).toList());
   }
 
-  private List<Step> orNone(Optional<List<Step>> answer) {
+  private List<StepExhibit> orNone(Optional<List<StepExhibit>> answer) {
     if (answer.isEmpty()) {
       unanswered.run();
     }
@@ -64,7 +64,7 @@ record PeerSteps(Loop loop, Auditors auditors, List<Piece> window, Runnable unan
   }
 
   /** A receipt of the step gives its position on the other copy. */
-  private CompletableFuture<List<Step>> find(Step step, Piece peer) {
+  private CompletableFuture<List<StepExhibit>> find(StepExhibit step, Piece peer) {
     Change receipt =
         step.changes().stream().filter(row -> Text.isSlot(row.key())).findFirst().orElse(null);
     if (receipt == null) {
@@ -81,7 +81,7 @@ record PeerSteps(Loop loop, Auditors auditors, List<Piece> window, Runnable unan
   }
 
   /** Working out a commit takes two scans of the slots, so its wrong rows are looked at first. */
-  private CompletableFuture<List<Step>> ifShown(Step step, long own) {
+  private CompletableFuture<List<StepExhibit>> ifShown(StepExhibit step, long own) {
     return Futures.all(step.keys().stream().map(key -> shows(step, key, own)).toList())
         .thenCompose(
             rows ->
@@ -95,7 +95,7 @@ record PeerSteps(Loop loop, Auditors auditors, List<Piece> window, Runnable unan
                     : List.of());
   }
 
-  private CompletableFuture<Boolean> shows(Step step, long key, long own) {
+  private CompletableFuture<Boolean> shows(StepExhibit step, long key, long own) {
     return Futures.all(
             Stream.of(own - 1, own)
                 .map(at -> auditors.read(Piece.snapshot(step.copy(), KeyRange.single(key), at)))
@@ -113,7 +113,7 @@ record PeerSteps(Loop loop, Auditors auditors, List<Piece> window, Runnable unan
     return auditors.read(piece).thenApply(RowSearch::changes);
   }
 
-  private static Step moved(Step step, String copy, long own) {
+  private static StepExhibit moved(StepExhibit step, String copy, long own) {
     return with(
         step,
         copy,
@@ -122,8 +122,8 @@ record PeerSteps(Loop loop, Auditors auditors, List<Piece> window, Runnable unan
             .toList());
   }
 
-  private static Step with(Step step, String copy, List<Change> changes) {
-    return new Step(
+  private static StepExhibit with(StepExhibit step, String copy, List<Change> changes) {
+    return new StepExhibit(
         copy,
         step.grain(),
         step.position(),

@@ -3,7 +3,7 @@ package io.ledgerwatch.harness.search;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.audit.exhibit.Exhibit;
-import io.ledgerwatch.audit.exhibit.Exhibit.Placement;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
 import io.ledgerwatch.harness.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,10 +14,14 @@ final class Placements {
   private Placements() {}
 
   static CompletableFuture<List<Exhibit>> each(
-      List<Exhibit> exhibits, Function<Placement, CompletableFuture<Exhibit>> step) {
+      List<Exhibit> exhibits, Function<PlacementExhibit, CompletableFuture<Exhibit>> step) {
     return Futures.all(
         exhibits.stream()
-            .map(one -> one instanceof Placement found ? step.apply(found) : completedFuture(one))
+            .map(
+                one ->
+                    one instanceof PlacementExhibit found
+                        ? step.apply(found)
+                        : completedFuture(one))
             .toList());
   }
 }

@@ -6,9 +6,9 @@ import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.exhibit.Exhibit;
-import io.ledgerwatch.audit.exhibit.Exhibit.Placement;
-import io.ledgerwatch.audit.exhibit.Exhibit.Shown;
-import io.ledgerwatch.audit.exhibit.Exhibit.Write;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit.Shown;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit.Write;
 import io.ledgerwatch.audit.search.CapturedHistory;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.audit.search.WindowSearch;
@@ -61,7 +61,7 @@ record ReceiptPositions(
     return Placements.each(exhibits, this::refine);
   }
 
-  private CompletableFuture<Exhibit> refine(Placement placement) {
+  private CompletableFuture<Exhibit> refine(PlacementExhibit placement) {
     Layout layout = auditors.layout();
     List<Shown> inexact =
         placement.copies().stream()
@@ -72,7 +72,7 @@ record ReceiptPositions(
     return ask(inexact, this::slotHistory)
         .thenApply(
             answers ->
-                new Placement(
+                new PlacementExhibit(
                     placement.id(),
                     placement.logged(),
                     placement.copies().stream()
@@ -82,7 +82,7 @@ record ReceiptPositions(
   }
 
   /** If the member whose positions count gave none, the other members are asked for their own. */
-  private CompletableFuture<Exhibit> withOwnPositions(Placement placement) {
+  private CompletableFuture<Exhibit> withOwnPositions(PlacementExhibit placement) {
     Layout layout = auditors.layout();
     List<Shown> others =
         placement.copies().stream()
@@ -97,7 +97,7 @@ record ReceiptPositions(
     return ask(others, this::slotHistory)
         .thenApply(
             answers ->
-                new Placement(
+                new PlacementExhibit(
                     placement.id(),
                     placement.logged(),
                     placement.copies().stream()
@@ -149,7 +149,7 @@ record ReceiptPositions(
   }
 
   /** A copy with positions of its own takes those of a member, if one shows the transfer. */
-  private Shown refine(Placement placement, Shown shown, Map<Shown, Capture> answers) {
+  private Shown refine(PlacementExhibit placement, Shown shown, Map<Shown, Capture> answers) {
     if (auditors.layout().listsCommits(shown.copy())) {
       return shown;
     }

@@ -2,8 +2,9 @@ package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.capture.Layout;
-import io.ledgerwatch.audit.judge.Anomaly;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.judge.Anomaly;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.check.Windows;
@@ -78,7 +79,7 @@ record Renumbered(Layout layout, Windows windows, FactKeeper keeper) {
 
   private Stream<Anomaly> slips(Stream<Exhibit> exhibits) {
     return exhibits
-        .filter(Exhibit.Placement.class::isInstance)
+        .filter(PlacementExhibit.class::isInstance)
         .flatMap(one -> keeper.judge().anomalies(one).stream())
         .filter(one -> one.kind() == Kind.RENUMBERED);
   }

@@ -1,11 +1,11 @@
 package io.ledgerwatch.harness.search;
 
+import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.judge.Anomaly;
 import io.ledgerwatch.harness.loss.CopySource;
 import io.ledgerwatch.harness.loss.LackedTransfer;
-
-import io.ledgerwatch.audit.Kind;
-import io.ledgerwatch.audit.judge.Anomaly;
-import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,7 +69,7 @@ public final class Rereads {
                   () -> new LackedTransfer(source, exhibit, lack)));
         }
       }
-      if (exhibit instanceof Exhibit.Row row
+      if (exhibit instanceof RowExhibit row
           && source.keeper().judge().anomalies(row).stream()
               .anyMatch(one -> one.blame() == Anomaly.Blame.BY_READS)) {
         open.add(watch(row, () -> new LastingRow(source, row)));

@@ -5,9 +5,9 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
-import io.ledgerwatch.audit.exhibit.Exhibit;
-import io.ledgerwatch.audit.exhibit.Exhibit.Observation;
-import io.ledgerwatch.audit.exhibit.Exhibit.Source;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Observation;
+import io.ledgerwatch.audit.exhibit.RowExhibit.Source;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -61,10 +61,10 @@ record RowWatcher(Loop loop, Auditors auditors, Windows windows, Reader reader, 
   }
 
   /** What is known of a row up to one of its copy's own positions. */
-  private record Seen(Exhibit.Row row, long own) {}
+  private record Seen(RowExhibit row, long own) {}
 
   /** Hands over the row after each look, so that nothing is lost if this node is. */
-  CompletableFuture<Void> watch(Exhibit.Row row, long own, Consumer<Exhibit.Row> file) {
+  CompletableFuture<Void> watch(RowExhibit row, long own, Consumer<RowExhibit> file) {
     boolean placed =
         auditors.layout().kind(row.copy()).oldReads() && windows.isPlaced(row.copy(), own);
     return follow(
@@ -74,11 +74,11 @@ record RowWatcher(Loop loop, Auditors auditors, Windows windows, Reader reader, 
             ? file
             : seen ->
                 file.accept(
-                    new Exhibit.Row(
+                    new RowExhibit(
                         seen.copy(), seen.key(), seen.observations(), Finding.UNBOUNDED)));
   }
 
-  private CompletableFuture<Void> follow(Exhibit.Row row, long own, Consumer<Exhibit.Row> file) {
+  private CompletableFuture<Void> follow(RowExhibit row, long own, Consumer<RowExhibit> file) {
     if (!isOpen(row)) {
       file.accept(row);
       return CompletableFuture.completedFuture(null);
@@ -106,7 +106,7 @@ record RowWatcher(Loop loop, Auditors auditors, Windows windows, Reader reader, 
   }
 
   /** Whether the row would count as damaged if a later read gave its last value again. */
-  private boolean isOpen(Exhibit.Row row) {
+  private boolean isOpen(RowExhibit row) {
     Observation last = row.observations().get(row.observations().size() - 1);
     Observation again =
         new Observation(
@@ -114,7 +114,7 @@ record RowWatcher(Loop loop, Auditors auditors, Windows windows, Reader reader, 
     return isWrongRead(row) && !isWrongRead(row.with(List.of(again)));
   }
 
-  private boolean isWrongRead(Exhibit.Row row) {
+  private boolean isWrongRead(RowExhibit row) {
     return keeper.judge().anomalies(row).stream()
         .anyMatch(anomaly -> anomaly.kind() == Kind.WRONG_READ);
   }

@@ -1,20 +1,14 @@
 package io.ledgerwatch.harness.search;
 
-import io.ledgerwatch.harness.loss.CopySource;
-import io.ledgerwatch.harness.loss.KeptHistory;
-import io.ledgerwatch.harness.loss.LossExaminer;
-import io.ledgerwatch.harness.loss.OffChain;
-import io.ledgerwatch.harness.loss.ShardExaminer;
-
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Dispute;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Layout;
-import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -24,6 +18,11 @@ import io.ledgerwatch.harness.check.Windows;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Witnesses;
+import io.ledgerwatch.harness.loss.CopySource;
+import io.ledgerwatch.harness.loss.KeptHistory;
+import io.ledgerwatch.harness.loss.LossExaminer;
+import io.ledgerwatch.harness.loss.OffChain;
+import io.ledgerwatch.harness.loss.ShardExaminer;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.time.Instant;
@@ -113,7 +112,7 @@ public final class Searches {
   public Searches(
       Store store,
       Auditors auditors,
-      Ledger ledger,
+      IntentLogReader ledger,
       Audit audit,
       FactKeeper keeper,
       int slots,
@@ -213,7 +212,7 @@ public final class Searches {
    * @param hint whether something else suggests that the store has lost commits
    */
   public void advance(
-      Exhibit.@Nullable Fork fork, List<Dispute> disputes, boolean closed, boolean hint) {
+      LossExhibit.@Nullable Fork fork, List<Dispute> disputes, boolean closed, boolean hint) {
     // One look through millions of transfers can take longer than the close may stand still.
     finished += slowWork.isHardAtWork(loop.nanoTime()) && !idle() ? 1 : 0;
     kept = fork == null ? null : new KeptHistory(audit, keeper, fork.builtOn(), resumed);

@@ -3,8 +3,9 @@ package io.ledgerwatch.harness.search;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.capture.Piece;
-import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.ListingExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.search.RowSearch;
@@ -59,7 +60,7 @@ final class SecondAnswers {
     return keeper.facts().filings().stream()
         .filter(
             filing ->
-                filing.exhibit() instanceof Exhibit.Step step
+                filing.exhibit() instanceof StepExhibit step
                     && !filing.isConfirmed()
                     && !step.changes().isEmpty()
                     && auditors.layout().listsCommits(step.copy())
@@ -67,12 +68,12 @@ final class SecondAnswers {
   }
 
   private boolean isBack(Filing filing) {
-    Exhibit.Step step = (Exhibit.Step) filing.exhibit();
+    StepExhibit step = (StepExhibit) filing.exhibit();
     return keeper.facts().coverage().examined().getOrDefault(step.copy(), 0L) >= step.position();
   }
 
   private void ask(Filing filing) {
-    Exhibit.Step step = (Exhibit.Step) filing.exhibit();
+    StepExhibit step = (StepExhibit) filing.exhibit();
     long own = step.changes().get(0).own();
     int cost = isBack(filing) ? 1 : 0;
     Piece question = Piece.history(step.copy(), KeyRange.ALL, own - 1, own);
@@ -86,14 +87,14 @@ final class SecondAnswers {
   }
 
   /** Answers with nothing in common may be of two commits, if the position was used again. */
-  private void compare(Filing filing, Exhibit.Step step, List<Change> second) {
+  private void compare(Filing filing, StepExhibit step, List<Change> second) {
     List<Change> onlyFirst = step.changes().stream().filter(one -> !second.contains(one)).toList();
     List<Change> onlySecond =
         second.stream().filter(one -> bearsOn(step, one) && !step.changes().contains(one)).toList();
     if (!Collections.disjoint(step.changes(), second)) {
       keeper.file(
           List.of(
-              new Exhibit.Listing(
+              new ListingExhibit(
                   step.copy(), step.position() - 1, step.position(), onlyFirst, onlySecond)),
           filing.check(),
           filing.reportedAt(),
@@ -101,7 +102,7 @@ final class SecondAnswers {
     }
   }
 
-  private static boolean bearsOn(Exhibit.Step step, Change change) {
+  private static boolean bearsOn(StepExhibit step, Change change) {
     Receipt receipt = Text.receipt(change.key(), change.after());
     return step.keys().contains(change.key())
         || (receipt != null && !Collections.disjoint(step.keys(), receipt.accounts()));

@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.search;
 
-import io.ledgerwatch.harness.loss.LossExaminer;
-
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
@@ -19,6 +17,7 @@ import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.facts.Shown;
+import io.ledgerwatch.harness.loss.LossExaminer;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -103,7 +102,8 @@ public final class SlotReader {
   }
 
   /** The same slots, each saying whether its member now lacks a heartbeat that it had shown. */
-  public CompletableFuture<List<Slot>> withSetbacks(List<Slot> views, Transfer transfer, Shown shown) {
+  public CompletableFuture<List<Slot>> withSetbacks(
+      List<Slot> views, Transfer transfer, Shown shown) {
     long key = Streams.slotKey(transfer.stream(), transfer.sequence(), slots);
     List<Slot> behind =
         views.stream()

@@ -6,8 +6,9 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
-import io.ledgerwatch.audit.judge.Anomaly;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.judge.Anomaly;
 import io.ledgerwatch.audit.search.Mending;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.audit.workload.Bank;
@@ -64,7 +65,7 @@ final class SnapshotExaminer {
 
   /** Files what a copy's snapshot shows. Completes with whether it showed anything. */
   CompletableFuture<Boolean> examine(Window end, String copy, Window.Failure failure) {
-    CompletableFuture<List<Exhibit.Row>> found = CompletableFuture.completedFuture(List.of());
+    CompletableFuture<List<RowExhibit>> found = CompletableFuture.completedFuture(List.of());
     for (Base base : bases(end, copy)) {
       found =
           found.thenCompose(
@@ -89,7 +90,7 @@ final class SnapshotExaminer {
   }
 
   private CompletableFuture<Boolean> watch(
-      Window end, List<Exhibit.Row> rows, Consumer<Exhibit> file) {
+      Window end, List<RowExhibit> rows, Consumer<Exhibit> file) {
     AddedRows added = new AddedRows(loop, auditors, windows, keeper.judge().setting());
     return Futures.all(
             rows.stream()
@@ -140,7 +141,7 @@ final class SnapshotExaminer {
   }
 
   /** Holds a row against another copy's, if that one follows from its own snapshot and history. */
-  private CompletableFuture<List<Exhibit.Row>> compare(
+  private CompletableFuture<List<RowExhibit>> compare(
       Window at, String copy, String other, KeyRange key) {
     Window start = windows.lastSnapshot(at, other);
     TalliedRead history = windows.between(start, at, other);
@@ -156,7 +157,7 @@ final class SnapshotExaminer {
             wrong ->
                 wrong.isEmpty()
                     ? rows(at, copy, base, own, key)
-                    : CompletableFuture.completedFuture(List.<Exhibit.Row>of()),
+                    : CompletableFuture.completedFuture(List.<RowExhibit>of()),
             loop)
         .thenComposeAsync(rows -> acrossGap(at, copy, base, rows), loop);
   }
@@ -203,7 +204,7 @@ final class SnapshotExaminer {
     return bases;
   }
 
-  private CompletableFuture<List<Exhibit.Row>> search(Window end, String copy, Base base) {
+  private CompletableFuture<List<RowExhibit>> search(Window end, String copy, Base base) {
     List<Piece> snapshot = end.failedPieces(copy);
     // A base that nobody kept is read again, and may have been damaged since it passed.
     return auditors
@@ -217,10 +218,10 @@ final class SnapshotExaminer {
   }
 
   /** The base's tally is kept with the progress, and gives back one row that is lost. */
-  private CompletableFuture<List<Exhibit.Row>> mend(
+  private CompletableFuture<List<RowExhibit>> mend(
       Window end, String copy, Base base, List<Piece> snapshot, PieceTally again) {
     Mending mending = new Mending(keeper.judge().setting().bank(), base.snapshot.total(), again);
-    CompletableFuture<List<Exhibit.Row>> none = CompletableFuture.completedFuture(List.of());
+    CompletableFuture<List<RowExhibit>> none = CompletableFuture.completedFuture(List.of());
     return CompletableFuture.supplyAsync(mending::account, slowWork)
         .thenComposeAsync(
             account -> {
@@ -241,7 +242,7 @@ final class SnapshotExaminer {
             loop);
   }
 
-  private CompletableFuture<List<Exhibit.Row>> bisect(
+  private CompletableFuture<List<RowExhibit>> bisect(
       Window end, String copy, Base base, List<Piece> snapshot) {
     KeyRange all = KeyRange.table(Keys.ACCOUNTS);
     // An auditor with no room for the rows has kept only their tally, and reads them again.
@@ -255,7 +256,7 @@ final class SnapshotExaminer {
         .thenCompose(ranges -> rowsOf(end, copy, base, snapshot, ranges));
   }
 
-  private CompletableFuture<List<Exhibit.Row>> rowsOf(
+  private CompletableFuture<List<RowExhibit>> rowsOf(
       Window end, String copy, Base base, List<Piece> snapshot, List<KeyRange> ranges) {
     return Futures.all(
             ranges.stream()
@@ -266,7 +267,7 @@ final class SnapshotExaminer {
   }
 
   /** Hot accounts can have more history than one answer holds. Their range is then cut again. */
-  private CompletableFuture<List<Exhibit.Row>> rowsOrParts(
+  private CompletableFuture<List<RowExhibit>> rowsOrParts(
       Window end, String copy, Base base, List<Piece> snapshot, KeyRange range) {
     return rows(end, copy, base, snapshot, range)
         .exceptionallyComposeAsync(
@@ -286,8 +287,8 @@ final class SnapshotExaminer {
   }
 
   /** Another copy's row at the same heartbeat does not say until when this copy's was right. */
-  private CompletableFuture<List<Exhibit.Row>> acrossGap(
-      Window end, String copy, Base base, List<Exhibit.Row> rows) {
+  private CompletableFuture<List<RowExhibit>> acrossGap(
+      Window end, String copy, Base base, List<RowExhibit> rows) {
     Window start = windows.lastSnapshot(end, copy);
     if (!base.window.equals(end)) {
       return CompletableFuture.completedFuture(rows);
@@ -359,12 +360,12 @@ final class SnapshotExaminer {
     return keeper.judge().setting().bank().endIn(range) - range.from();
   }
 
-  private CompletableFuture<List<Exhibit.Row>> rows(
+  private CompletableFuture<List<RowExhibit>> rows(
       Window end, String copy, Base base, List<Piece> snapshot, KeyRange range) {
     return rows(end, copy, base, auditors.captured(base.snapshot.pieces(), range), snapshot, range);
   }
 
-  private CompletableFuture<List<Exhibit.Row>> rows(
+  private CompletableFuture<List<RowExhibit>> rows(
       Window end,
       String copy,
       Base base,

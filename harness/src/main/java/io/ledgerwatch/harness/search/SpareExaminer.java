@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.search;
 
-import io.ledgerwatch.harness.loss.CopySource;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.KeyRange;
@@ -9,6 +7,9 @@ import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.search.CapturedHistory;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.audit.search.WindowSearch;
@@ -17,6 +18,7 @@ import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.TalliedRead;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.check.Windows;
+import io.ledgerwatch.harness.loss.CopySource;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -90,7 +92,7 @@ final class SpareExaminer {
     long position = windows.position(right);
     RowSearch.Scale scale = reader.scale(borrower);
     long through = end.own(lender);
-    CompletableFuture<List<Exhibit.Row>> found =
+    CompletableFuture<List<RowExhibit>> found =
         auditors
             .captured(base.pieces(), range)
             .thenCombineAsync(
@@ -125,7 +127,9 @@ final class SpareExaminer {
     return new WindowSearch.Side(
         copy,
         new CapturedHistory(changes),
-        auditors.layout().listsCommits(lender) ? Exhibit.Grain.POSITION : Exhibit.Grain.READS,
+        auditors.layout().listsCommits(lender)
+            ? StepExhibit.Grain.POSITION
+            : StepExhibit.Grain.READS,
         auditors.layout().hasMembersPositions(lender),
         false,
         copy.equals(borrower),
@@ -134,7 +138,7 @@ final class SpareExaminer {
   }
 
   private boolean isAWrongTransfer(Exhibit exhibit) {
-    return exhibit instanceof Exhibit.Placement
+    return exhibit instanceof PlacementExhibit
         && source.keeper().judge().anomalies(exhibit).stream()
             .allMatch(anomaly -> anomaly.copies().equals(List.of(borrower)));
   }

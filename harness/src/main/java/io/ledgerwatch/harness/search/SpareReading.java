@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.search;
 
-import io.ledgerwatch.harness.loss.CopySource;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.KeyRange;
@@ -17,6 +15,7 @@ import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.check.TalliedRead;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.check.Windows;
+import io.ledgerwatch.harness.loss.CopySource;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.Collections;

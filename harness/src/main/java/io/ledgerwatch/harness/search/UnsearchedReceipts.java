@@ -5,9 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
-import io.ledgerwatch.audit.exhibit.Exhibit.Placement;
-import io.ledgerwatch.audit.exhibit.Exhibit.Shown;
-import io.ledgerwatch.audit.exhibit.Exhibit.Write;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit.Shown;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit.Write;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -37,7 +37,7 @@ record UnsearchedReceipts(Loop loop, Auditors auditors, Windows windows, Window 
   }
 
   private CompletableFuture<Optional<Exhibit>> add(Exhibit exhibit) {
-    if (!(exhibit instanceof Placement placement)) {
+    if (!(exhibit instanceof PlacementExhibit placement)) {
       return completedFuture(Optional.of(exhibit));
     }
     Optional<Write> seen =
@@ -85,8 +85,8 @@ record UnsearchedReceipts(Loop loop, Auditors auditors, Windows windows, Window 
         : new Write(seen.position(), seen.commit(), change);
   }
 
-  private static Placement with(Placement placement, Map<String, List<Write>> found) {
-    return new Placement(
+  private static PlacementExhibit with(PlacementExhibit placement, Map<String, List<Write>> found) {
+    return new PlacementExhibit(
         placement.id(),
         placement.logged(),
         placement.copies().stream()

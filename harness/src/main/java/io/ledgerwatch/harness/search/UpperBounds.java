@@ -1,12 +1,11 @@
 package io.ledgerwatch.harness.search;
 
-import io.ledgerwatch.harness.loss.CopySource;
-
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.harness.facts.Chain;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.loss.CopySource;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.HashMap;

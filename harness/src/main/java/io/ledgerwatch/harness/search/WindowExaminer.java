@@ -4,7 +4,7 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
@@ -15,6 +15,10 @@ import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Versions;
 import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit.Change;
+import io.ledgerwatch.audit.exhibit.ListingExhibit;
+import io.ledgerwatch.audit.exhibit.NumberingExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.search.CapturedHistory;
@@ -65,7 +69,7 @@ final class WindowExaminer {
   private record Question(String copy, KeyRange range, long after, long through) {}
 
   /** Where the second answers differ from the first, and whether all of them came. */
-  private record Again(List<Exhibit.Listing> listings, boolean answered) {}
+  private record Again(List<ListingExhibit> listings, boolean answered) {}
 
   /** The rows that were fetched of a window, at these versions of each copy, and what they show. */
   private record Found(
@@ -77,7 +81,7 @@ final class WindowExaminer {
   private final Loop loop;
   private final Auditors auditors;
   private final Layout layout;
-  private final Ledger ledger;
+  private final IntentLogReader ledger;
   private final Audit audit;
   private final FactKeeper keeper;
   private final int slots;
@@ -104,7 +108,7 @@ final class WindowExaminer {
 
   WindowExaminer(
       Auditors auditors,
-      Ledger ledger,
+      IntentLogReader ledger,
       Audit audit,
       FactKeeper keeper,
       int slots,
@@ -173,7 +177,7 @@ final class WindowExaminer {
   private CompletableFuture<?> completeFiled(Window end) {
     return Futures.all(
         keeper.facts().filings().stream()
-            .filter(filing -> leftOut && filing.exhibit() instanceof Exhibit.Placement)
+            .filter(filing -> leftOut && filing.exhibit() instanceof PlacementExhibit)
             .map(
                 filing ->
                     withUnsearched(end, List.of(filing.exhibit()))
@@ -259,7 +263,8 @@ final class WindowExaminer {
   }
 
   private Side side(String copy, CapturedHistory history, Window start, Window end) {
-    Exhibit.Grain grain = layout.listsCommits(copy) ? Exhibit.Grain.POSITION : Exhibit.Grain.READS;
+    StepExhibit.Grain grain =
+        layout.listsCommits(copy) ? StepExhibit.Grain.POSITION : StepExhibit.Grain.READS;
     boolean outran =
         layout.isNumbered(copy)
             && history.within(KeyRange.single(Heartbeat.KEY), 0, Long.MAX_VALUE).stream()
@@ -305,7 +310,7 @@ final class WindowExaminer {
             loop, auditors, served, audit.windows().position(start), end, () -> placed.set(false));
     List<Piece> workedOut =
         sides.stream()
-            .filter(side -> side.grain() == Exhibit.Grain.READS)
+            .filter(side -> side.grain() == StepExhibit.Grain.READS)
             .map(Side::copy)
             .map(copy -> Piece.history(copy, KeyRange.ALL, served.applyAsLong(copy), end.own(copy)))
             .toList();
@@ -357,8 +362,8 @@ final class WindowExaminer {
   private Stream<Exhibit> extended(WindowSearch search, Set<TransferId> known) {
     return keeper.facts().filings().stream()
         .map(Filing::exhibit)
-        .filter(Exhibit.Placement.class::isInstance)
-        .map(Exhibit.Placement.class::cast)
+        .filter(PlacementExhibit.class::isInstance)
+        .map(PlacementExhibit.class::cast)
         .filter(one -> known.contains(one.id()) && search.differing().contains(one.id()))
         .map(search::extend);
   }
@@ -370,7 +375,7 @@ final class WindowExaminer {
       Window.Failure failure,
       List<Exhibit> faulty,
       Again again) {
-    List<Exhibit.Listing> listings = again.listings;
+    List<ListingExhibit> listings = again.listings;
     List<String> steps =
         List.of(
             "The %s check failed between versions %d and %d."
@@ -418,11 +423,11 @@ final class WindowExaminer {
     end.readOn().stream()
         .filter(copy -> layout.promisesPositions(copy) && wanted.test(copy))
         .forEach(copy -> positions.put(copy, end.own(copy)));
-    return new Exhibit.Numbering(end.heartbeat(), audit.windows().position(start), positions);
+    return new NumberingExhibit(end.heartbeat(), audit.windows().position(start), positions);
   }
 
   private static boolean lacksOutcome(Exhibit exhibit) {
-    return exhibit instanceof Exhibit.Placement placement
+    return exhibit instanceof PlacementExhibit placement
         && (placement.logged() == null || placement.logged().outcome() == Outcome.UNKNOWN);
   }
 
@@ -480,7 +485,7 @@ final class WindowExaminer {
         .orElseGet(() -> start.own(copy));
   }
 
-  private Optional<Exhibit.Listing> listing(
+  private Optional<ListingExhibit> listing(
       Window start, Window end, Side side, Map<Question, Capture> answers) {
     Set<Change> first = new LinkedHashSet<>();
     Set<Change> second = new LinkedHashSet<>();
@@ -499,7 +504,7 @@ final class WindowExaminer {
     return first.equals(second)
         ? Optional.empty()
         : Optional.of(
-            new Exhibit.Listing(
+            new ListingExhibit(
                 side.copy(),
                 windows.position(start),
                 windows.upperBound(end),
@@ -510,12 +515,12 @@ final class WindowExaminer {
   /** A step is asked for whole, since the row that a listing left out is in no exhibit. */
   private static Stream<Question> questions(
       Exhibit exhibit, String copy, long after, long through) {
-    if (exhibit instanceof Exhibit.Placement placement) {
+    if (exhibit instanceof PlacementExhibit placement) {
       return placement.copies().stream()
           .flatMap(shown -> shown.receipts().stream())
           .map(write -> new Question(copy, KeyRange.single(write.slot().key()), after, through));
     }
-    Exhibit.Step step = (Exhibit.Step) exhibit;
+    StepExhibit step = (StepExhibit) exhibit;
     return step.changes().isEmpty()
         ? step.keys().stream().map(key -> new Question(copy, KeyRange.single(key), after, through))
         : Stream.of(step.changes().get(0).own())

@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.ListingExhibit;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.auditor.RunObserver.Known;
@@ -111,6 +112,6 @@ class RunObserverTest {
   /** A commit that changes one balance, with no receipt. */
   private static Exhibit wrong(String copy, long position, long account) {
     Exhibit.Change change = new Exhibit.Change(position, account, "100", "104");
-    return new Exhibit.Listing(copy, position - 1, position, List.of(), List.of(change));
+    return new ListingExhibit(copy, position - 1, position, List.of(), List.of(change));
   }
 }

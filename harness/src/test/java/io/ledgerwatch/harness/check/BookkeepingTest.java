@@ -18,6 +18,7 @@ import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LostMarker;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.Patience;
@@ -142,7 +143,7 @@ class BookkeepingTest {
     held.put("sink", "2");
     poll(1, bookkeeping::seekMarkers);
     assertThat(bookkeeping.clearedThrough()).isEqualTo(4);
-    Exhibit.Unkept unkept = (Exhibit.Unkept) keeper.facts().filings().get(0).exhibit();
+    LostMarker unkept = (LostMarker) keeper.facts().filings().get(0).exhibit();
     assertThat(unkept.rows()).extracting(Exhibit.Slot::copy).containsExactly("a", "b");
   }
 

@@ -2,8 +2,8 @@ package io.ledgerwatch.harness.deputy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Ledger;
-import io.ledgerwatch.audit.Ledger.Outcomes;
+import io.ledgerwatch.audit.IntentLogReader;
+import io.ledgerwatch.audit.IntentLogReader.Outcomes;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.join.Join;
@@ -118,10 +118,10 @@ class GroupJoinTest {
             .handle((reply, failure) -> failure == null));
   }
 
-  private Ledger.Page page() {
+  private IntentLogReader.Page page() {
     byte[] states = new byte[transfers];
     Arrays.fill(states, state);
-    return new Ledger.Page(
+    return new IntentLogReader.Page(
         true,
         List.of(
             new Outcomes(STREAM, 0, firm, false, states, new long[transfers], new int[transfers])));

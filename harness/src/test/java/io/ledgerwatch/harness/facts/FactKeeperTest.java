@@ -11,6 +11,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.ListingExhibit;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.audit.workload.Bank;
@@ -28,7 +29,7 @@ class FactKeeperTest {
   private static final Setting SETTING =
       new Setting(new Bank(7, 3, 301, 0, 5), List.of("primary"), false, true);
   private static final Exhibit WRONG =
-      new Exhibit.Listing(
+      new ListingExhibit(
           "primary", 4, 9, List.of(), List.of(new Exhibit.Change(5, 1, "100", "104")));
   private static final Facts PASSED = Facts.of(new RunState.Ending(Verdict.PASS, List.of()));
 

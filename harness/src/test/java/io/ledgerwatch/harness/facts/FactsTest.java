@@ -15,8 +15,11 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.audit.WrongReads;
-import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.ListingExhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.ReadsExhibit;
+import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.Setting;
@@ -68,7 +71,7 @@ class FactsTest {
         Map.of(
             term(3000, 1), 1000,
             Witnesses.counted(1 << 20), 1000,
-            Facts.of(night.part(Deeds.NONE).beat()), 1000,
+            Facts.of(night.part(FaultRecords.NONE).beat()), 1000,
             Facts.excluding("Unheard."), 1000,
             wrong(99), 1500,
             kill(3001), 10_000,
@@ -93,7 +96,7 @@ class FactsTest {
                 Facts.obstacle(why),
                 Facts.suspected(why),
                 Facts.excluding("Unheard."),
-                filed(new Exhibit.Reads(new WrongReads("primary", 1, 0, List.of(row)), 4, 5)))
+                filed(new ReadsExhibit(new WrongReads("primary", 1, 0, List.of(row)), 4, 5)))
             .reduce(Facts.NONE, FactsTest::merge);
     Facts mine = merge(merge(notes, wrong(2)), Facts.of(PROGRESS));
 
@@ -141,11 +144,11 @@ class FactsTest {
     Transfer first = new Transfer(1, 3, 0, 1, 1, Outcome.COMMITTED, 4, false);
     List<Exhibit.Slot> slots = List.of(new Exhibit.Slot("primary", true, null));
     Facts fuller =
-        filed(new Exhibit.Loss(null, first, 7, 0, 9, new Finding.Lost(2, 2, true), slots));
+        filed(new LossExhibit(null, first, 7, 0, 9, new Finding.Lost(2, 2, true), slots));
 
     assertThat(forked.fork()).isNotNull();
     assertThat(merge(known, fuller).loss().orElseThrow())
-        .extracting(Exhibit.Loss::fork, Exhibit.Loss::first)
+        .extracting(LossExhibit::fork, LossExhibit::first)
         .containsExactly(forked.fork(), first);
   }
 
@@ -175,7 +178,7 @@ class FactsTest {
                 Facts.of(PROGRESS),
                 Facts.of(HistoryCoverage.openedAt(PROGRESS)),
                 Facts.of(new Tails(Map.of("primary", "t"), beat(1))),
-                Facts.of(Deeds.of(Deeds.Step.HOOK_BEGUN)),
+                Facts.of(FaultRecords.of(FaultRecords.Step.HOOK_BEGUN)),
                 Facts.excluding("Passed over."),
                 wrong(5)),
             IntStream.rangeClosed(Math.max(1, faults - 70), faults).mapToObj(FactsTest::kill))
@@ -184,10 +187,11 @@ class FactsTest {
 
   private static Facts kill(int number) {
     return Facts.of(
-        Deeds.NONE.merge(
-            Deeds.of(
+        FaultRecords.NONE.merge(
+            FaultRecords.of(
                 IntStream.rangeClosed(1, 300)
-                    .mapToObj(i -> Deed.begun(0, number, "worker-" + 3 * i, number, 0).seen(""))
+                    .mapToObj(
+                        i -> FaultRecord.begun(0, number, "worker-" + 3 * i, number, 0).seen(""))
                     .toList())));
   }
 
@@ -203,7 +207,7 @@ class FactsTest {
 
   private static Facts wrong(long at) {
     Exhibit.Change change = new Exhibit.Change(at, 1, "100", "104");
-    return filed(new Exhibit.Listing("primary", at - 1, at, List.of(), List.of(change)));
+    return filed(new ListingExhibit("primary", at - 1, at, List.of(), List.of(change)));
   }
 
   private static Facts filed(Exhibit exhibit) {

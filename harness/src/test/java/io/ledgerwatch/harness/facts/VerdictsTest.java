@@ -17,8 +17,10 @@ import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.Verdict;
-import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.ListingExhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.SearchExtent;
@@ -65,7 +67,7 @@ class VerdictsTest {
       Facts.filed(
           List.of(
               new Filing(
-                  new Exhibit.Listing(
+                  new ListingExhibit(
                       "primary", 4, 9, List.of(), List.of(new Exhibit.Change(5, 1, "100", "104"))),
                   Check.COMMITS,
                   Instant.EPOCH,
@@ -242,9 +244,9 @@ class VerdictsTest {
 
   @Test
   void aLossIsGoodOnlyThroughWhatWasExaminedAndANarrowerOneTravels() {
-    Exhibit.Fork fork = new Exhibit.Fork(beat(400, 4), beat(30, 3));
-    Exhibit.Loss wide =
-        new Exhibit.Loss(fork, null, 0, 30, 500, new Finding.Lost(0, 0, false), List.of());
+    LossExhibit.Fork fork = new LossExhibit.Fork(beat(400, 4), beat(30, 3));
+    LossExhibit wide =
+        new LossExhibit(fork, null, 0, 30, 500, new Finding.Lost(0, 0, false), List.of());
     assertThat(merged(weighed(0), filed(wide)).state(false).findings())
         .extracting(Finding::goodThrough)
         .containsExactly(0L);
@@ -260,7 +262,7 @@ class VerdictsTest {
   void aForkJoinsTheLossThatWasKnownAndItsCountIsABoundOnceTheLogHasLostRecords() {
     Transfer first = transfer(3, Outcome.COMMITTED, false);
     Exhibit loss =
-        new Exhibit.Loss(
+        new LossExhibit(
             null,
             first,
             7,
@@ -277,7 +279,7 @@ class VerdictsTest {
             term(1, beat(0, 0), beat(4, 4)),
             term(2, beat(3, 3), beat(5, 5)));
 
-    assertThat(known.facts().fork()).isEqualTo(new Exhibit.Fork(beat(4, 4), beat(3, 3)));
+    assertThat(known.facts().fork()).isEqualTo(new LossExhibit.Fork(beat(4, 4), beat(3, 3)));
     assertThat(known.state(false).findings())
         .extracting(Finding::lost)
         .containsExactly(new Finding.Lost(2, 2, true));
@@ -347,7 +349,7 @@ class VerdictsTest {
   @Test
   void theFurthestStageAndHeartbeatAreKeptAndEveryExhibitIsSent() {
     Exhibit other =
-        new Exhibit.Listing(
+        new ListingExhibit(
             "primary", 9, 12, List.of(), List.of(new Exhibit.Change(10, 2, "1", "2")));
     Facts another =
         Facts.filed(

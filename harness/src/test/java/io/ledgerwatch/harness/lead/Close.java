@@ -23,7 +23,7 @@ import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Saved;
-import io.ledgerwatch.harness.log.LedgerKeeper;
+import io.ledgerwatch.harness.log.IntentLogKeeper;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.Specs;
@@ -47,7 +47,7 @@ import java.util.function.Function;
 /**
  * A leader's close, with a log, a store and a worker whose answers a test sets. As made, it passes.
  */
-final class Close implements LedgerKeeper, FactKeeper.Shelf {
+final class Close implements IntentLogKeeper, FactKeeper.Shelf {
   static final long STREAM = Streams.id(0, 1);
   static final Ending PASS = new Ending(Verdict.PASS, List.of());
 
@@ -74,7 +74,7 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
   long lagWindows;
   CompletableFuture<In> lastWord = CompletableFuture.completedFuture(null);
   MissingReplies missing;
-  RollCall witnesses;
+  FinalWorkerPoll witnesses;
   Prover prover;
 
   private final World world = new World(1);
@@ -122,7 +122,7 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
   }
 
   void startClosing() {
-    witnesses = new RollCall(term, spec, keeper, log, workers);
+    witnesses = new FinalWorkerPoll(term, spec, keeper, log, workers);
     prover = new Prover(term, spec, keeper, log, witnesses, lastCall());
   }
 
@@ -131,8 +131,9 @@ final class Close implements LedgerKeeper, FactKeeper.Shelf {
     return new Closing(term, spec, keeper, log, workers, lastCall());
   }
 
-  private LastCall lastCall() {
-    return new LastCall(term, List.of("auditor-2"), auditor -> lastWord, word -> {}, () -> 0);
+  private FinalAuditorPoll lastCall() {
+    return new FinalAuditorPoll(
+        term, List.of("auditor-2"), auditor -> lastWord, word -> {}, () -> 0);
   }
 
   /** The loop of the present leader. */

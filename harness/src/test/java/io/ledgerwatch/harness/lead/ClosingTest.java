@@ -22,10 +22,11 @@ import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.AuditStatus;
-import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.harness.facts.HistoryCoverage;
 import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.reads.Question;
@@ -109,8 +110,8 @@ class ClosingTest {
   }
 
   private void findALoss(boolean exact) {
-    Exhibit.Fork fork = new Exhibit.Fork(new Heartbeat(2, 2, 0), Heartbeat.NONE);
-    Exhibit loss = new Exhibit.Loss(fork, null, 0, 0, 1, new Finding.Lost(0, 0, exact), List.of());
+    LossExhibit.Fork fork = new LossExhibit.Fork(new Heartbeat(2, 2, 0), Heartbeat.NONE);
+    Exhibit loss = new LossExhibit(fork, null, 0, 0, 1, new Finding.Lost(0, 0, exact), List.of());
     close.keeper.file(List.of(loss), Check.HEARTBEAT, Instant.EPOCH, List.of());
   }
 
@@ -140,7 +141,7 @@ class ClosingTest {
     close.run(1);
     acknowledge(closing.wantedLastHeartbeat());
     assertThat(snapshots).hasSize(1);
-    Deeds deeds = Deeds.NONE;
+    FaultRecords deeds = FaultRecords.NONE;
     for (int second = 0; second < 5; second++) {
       long headway = closing.headway(audit, searches);
       deeds = deeds.beat();

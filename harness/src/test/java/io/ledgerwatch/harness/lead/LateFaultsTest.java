@@ -2,9 +2,9 @@ package io.ledgerwatch.harness.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.harness.sim.engine.World;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -13,15 +13,15 @@ class LateFaultsTest {
   private final FactKeeper keeper = new Close().keeper;
   private final World world = new World(1);
   private final LateFaults faults = new LateFaults(world.start("auditor-1"), keeper);
-  private final Deeds needed = Deeds.of(Deeds.Step.LOAD_NEEDED).beat();
+  private final FaultRecords needed = FaultRecords.of(FaultRecords.Step.LOAD_NEEDED).beat();
 
   @Test
   void loadGoesOnFromWhenALauncherNeedsItUntilItIsReleased() {
-    keeper.learn(Facts.of(Deeds.NONE.beat()));
+    keeper.learn(Facts.of(FaultRecords.NONE.beat()));
     assertThat(faults.needLoad()).isFalse();
     keeper.learn(Facts.of(needed));
     assertThat(faults.needLoad()).isTrue();
-    keeper.learn(Facts.of(Deeds.of(Deeds.Step.LOAD_RELEASED)));
+    keeper.learn(Facts.of(FaultRecords.of(FaultRecords.Step.LOAD_RELEASED)));
     assertThat(faults.needLoad()).isFalse();
   }
 

@@ -3,7 +3,7 @@ package io.ledgerwatch.harness.lead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Counts;
-import io.ledgerwatch.harness.log.LedgerKeeper.LogStatus;
+import io.ledgerwatch.harness.log.IntentLogKeeper.LogStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

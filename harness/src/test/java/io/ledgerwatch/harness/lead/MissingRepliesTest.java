@@ -11,8 +11,9 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Proof;
@@ -228,8 +229,8 @@ class MissingRepliesTest {
   @Test
   void aLossIsCountedExactlyOnlyIfEveryStreamIsVouchedFor() {
     close.run(2);
-    Exhibit.Fork fork = new Exhibit.Fork(new Heartbeat(9, 1, 5), new Heartbeat(3, 2, 1));
-    Exhibit loss = new Exhibit.Loss(fork, null, 0, 1, 5, new Finding.Lost(0, 0, true), List.of());
+    LossExhibit.Fork fork = new LossExhibit.Fork(new Heartbeat(9, 1, 5), new Heartbeat(3, 2, 1));
+    Exhibit loss = new LossExhibit(fork, null, 0, 1, 5, new Finding.Lost(0, 0, true), List.of());
     close.keeper.file(List.of(loss), Check.HEARTBEAT, Instant.EPOCH, List.of());
     close.finish(1);
     assertThat(close.keeper.facts().loss().orElseThrow().lost().exact()).isTrue();
@@ -246,8 +247,8 @@ class MissingRepliesTest {
     close.seal(Outcome.ABORTED);
     close.run(1);
     assertThat(close.unheard).allMatch(Closure::excused);
-    Exhibit.Fork fork = new Exhibit.Fork(new Heartbeat(9, 1, 5), new Heartbeat(3, 2, 1));
-    Exhibit loss = new Exhibit.Loss(fork, null, 0, 1, 5, new Finding.Lost(0, 0, true), List.of());
+    LossExhibit.Fork fork = new LossExhibit.Fork(new Heartbeat(9, 1, 5), new Heartbeat(3, 2, 1));
+    Exhibit loss = new LossExhibit(fork, null, 0, 1, 5, new Finding.Lost(0, 0, true), List.of());
     close.keeper.file(List.of(loss), Check.HEARTBEAT, Instant.EPOCH, List.of());
     close.finish(1);
     assertThat(close.keeper.facts().loss().orElseThrow().lost().exact()).isFalse();

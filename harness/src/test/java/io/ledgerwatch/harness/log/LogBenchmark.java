@@ -1,6 +1,6 @@
 package io.ledgerwatch.harness.log;
 
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.workload.Bank;
@@ -109,9 +109,12 @@ public final class LogBenchmark {
 
   /** Every second transfer commits. */
   private void read(LogKeeper keeper) {
-    for (Ledger.Outcomes part : keeper.outcomes(read).join().streams()) {
+    for (IntentLogReader.Outcomes part : keeper.outcomes(read).join().streams()) {
       for (long sequence = part.first(); sequence < part.firm(); sequence++) {
-        byte right = sequence % 2 == 1 ? Ledger.Outcomes.ACKNOWLEDGED : Ledger.Outcomes.ABORTED;
+        byte right =
+            sequence % 2 == 1
+                ? IntentLogReader.Outcomes.ACKNOWLEDGED
+                : IntentLogReader.Outcomes.ABORTED;
         if (part.states()[(int) (sequence - part.first())] != right) {
           throw new IllegalStateException("transfer " + sequence + " has the wrong outcome");
         }
@@ -132,7 +135,7 @@ public final class LogBenchmark {
       right += read.get(stream.getKey()) / 2 - stream.getValue() / 2;
     }
     long askedAt = System.nanoTime();
-    Ledger.Loss loss = keeper.lost(reached, read).join();
+    IntentLogReader.Loss loss = keeper.lost(reached, read).join();
     System.out.printf(
         "%d of %d lost transfers counted in %d ms; exact: %s%n",
         loss.transfers(), right, (System.nanoTime() - askedAt) / 1_000_000, loss.exact());

@@ -2,7 +2,7 @@ package io.ledgerwatch.harness.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
@@ -54,7 +54,7 @@ class LostTest {
     assertThat(rig.await(rig.keeper.lost(reached, Map.of(writer.stream(), 40L))).sentLater())
         .isEqualTo(Map.of(writer.stream(), 18L));
     assertThat(rig.lost(reached, Map.of(writer.stream(), 40L)))
-        .isEqualTo(new Ledger.Loss(1, 3, List.of(rig.store.get(17)), 18, true));
+        .isEqualTo(new IntentLogReader.Loss(1, 3, List.of(rig.store.get(17)), 18, true));
   }
 
   @Test
@@ -106,7 +106,7 @@ class LostTest {
     assertThat(rig.lostAfter(420)).isEqualTo(rig.lossOf(420));
 
     rig.kill("log-3", Rig.WORKER);
-    Ledger.Loss alone = rig.lostAfter(420);
+    IntentLogReader.Loss alone = rig.lostAfter(420);
     assertThat(alone.exact()).isFalse();
     assertThat(alone.transfers()).isBetween(300L, 480L);
   }
@@ -115,7 +115,7 @@ class LostTest {
   void aLossFromBeforeTheOldestSegmentIsBounded() {
     rig.commitAndVerify(writer, 30);
 
-    Ledger.Loss loss = rig.lostAfter(100);
+    IntentLogReader.Loss loss = rig.lostAfter(100);
     assertThat(loss.exact()).isFalse();
     assertThat(loss.transfers()).isEqualTo(800);
     assertThat(loss.amount()).isLessThanOrEqualTo(rig.lossOf(100).amount());
@@ -129,12 +129,12 @@ class LostTest {
     rig.commitAndVerify(rig.open(), 40);
     assertThat(rig.page().streams()).as("the first stream is retired").hasSize(1);
 
-    Ledger.Loss loss = rig.lostAfter(0);
-    Ledger.Loss right = rig.lossOf(0);
+    IntentLogReader.Loss loss = rig.lostAfter(0);
+    IntentLogReader.Loss right = rig.lossOf(0);
     assertThat(loss).usingRecursiveComparison().ignoringFields("first").isEqualTo(right);
     assertThat(loss.first()).startsWith(rig.store.get(0));
     assertThat(rig.lostAfter(rig.store.size()))
-        .isEqualTo(new Ledger.Loss(0, 0, List.of(), 0, true));
+        .isEqualTo(new IntentLogReader.Loss(0, 0, List.of(), 0, true));
   }
 
   @Test
@@ -181,7 +181,7 @@ class LostTest {
     }
 
     assertThat(rig.lost(Map.of(), Map.of(writer.stream(), 9L, other.stream(), 9L)))
-        .isEqualTo(new Ledger.Loss(3, 4, logged, 0, true));
+        .isEqualTo(new IntentLogReader.Loss(3, 4, logged, 0, true));
   }
 
   @Test
@@ -190,6 +190,6 @@ class LostTest {
     rig.kill("log-1", "log-2", "log-3");
 
     assertThat(rig.lostAfter(6))
-        .isEqualTo(new Ledger.Loss(4, 14, rig.store.subList(6, 10), 10, false));
+        .isEqualTo(new IntentLogReader.Loss(4, 14, rig.store.subList(6, 10), 10, false));
   }
 }

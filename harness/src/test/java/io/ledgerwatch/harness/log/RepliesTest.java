@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Dispute;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
@@ -49,7 +49,7 @@ class RepliesTest {
 
     assertThat(rig.summary())
         .isEqualTo(
-            new LedgerKeeper.LogStatus(
+            new IntentLogKeeper.LogStatus(
                 true,
                 new Counts(4, 0, 0, 0),
                 Map.of(),
@@ -72,7 +72,7 @@ class RepliesTest {
     rig.tend(1);
     rig.await(taken);
 
-    assertThat(rig.outcomes(writer).states()).containsOnly(Ledger.Outcomes.ACKNOWLEDGED);
+    assertThat(rig.outcomes(writer).states()).containsOnly(IntentLogReader.Outcomes.ACKNOWLEDGED);
     assertThat(rig.summary()).isEqualTo(Rig.closedWith(new Counts(4, 0, 0, 0)));
   }
 

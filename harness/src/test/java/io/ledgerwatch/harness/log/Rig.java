@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Hash;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
@@ -163,14 +163,14 @@ final class Rig {
     }
   }
 
-  LedgerKeeper.LogStatus status() {
+  IntentLogKeeper.LogStatus status() {
     return await(keeper.status());
   }
 
   /** The log status, less which streams there are and which nodes answered. */
-  LedgerKeeper.LogStatus summary() {
-    LedgerKeeper.LogStatus all = status();
-    return new LedgerKeeper.LogStatus(
+  IntentLogKeeper.LogStatus summary() {
+    IntentLogKeeper.LogStatus all = status();
+    return new IntentLogKeeper.LogStatus(
         all.whole(),
         all.counts(),
         Map.of(),
@@ -190,8 +190,8 @@ final class Rig {
   }
 
   /** The log status of a whole log with nothing open, awaited or wrong. */
-  static LedgerKeeper.LogStatus closedWith(Counts counts) {
-    return new LedgerKeeper.LogStatus(
+  static IntentLogKeeper.LogStatus closedWith(Counts counts) {
+    return new IntentLogKeeper.LogStatus(
         true,
         counts,
         Map.of(),
@@ -205,11 +205,11 @@ final class Rig {
         List.of());
   }
 
-  Ledger.Page page() {
+  IntentLogReader.Page page() {
     return await(keeper.outcomes(Map.of()));
   }
 
-  Ledger.Outcomes outcomes(StreamWriter writer) {
+  IntentLogReader.Outcomes outcomes(StreamWriter writer) {
     return page().streams().stream()
         .filter(part -> part.stream() == writer.stream())
         .findAny()
@@ -241,11 +241,12 @@ final class Rig {
   }
 
   /** The columns have exactly the store's commits of their stream, from their start on. */
-  void assertEqualsStore(Ledger.Outcomes part) {
+  void assertEqualsStore(IntentLogReader.Outcomes part) {
     List<String> logged = new ArrayList<>();
     for (int i = 0; i < part.states().length; i++) {
       byte state = part.states()[i];
-      if (state == Ledger.Outcomes.ACKNOWLEDGED || state == Ledger.Outcomes.SETTLED) {
+      if (state == IntentLogReader.Outcomes.ACKNOWLEDGED
+          || state == IntentLogReader.Outcomes.SETTLED) {
         logged.add((part.first() + i) + " " + part.positions()[i] + " " + part.digests()[i]);
       }
     }
@@ -260,12 +261,12 @@ final class Rig {
 
   /** The ledger is whole and firm to its end, and has every commit of the store. */
   void assertProven() {
-    Ledger.Page page = page();
+    IntentLogReader.Page page = page();
     assertThat(page.whole()).isTrue();
     assertThat(page.streams())
-        .extracting(Ledger.Outcomes::stream)
+        .extracting(IntentLogReader.Outcomes::stream)
         .containsAll(store.stream().map(Transfer::stream).toList());
-    for (Ledger.Outcomes part : page.streams()) {
+    for (IntentLogReader.Outcomes part : page.streams()) {
       assertThat(part.first()).isZero();
       assertThat(part.firm()).isEqualTo(part.states().length);
       assertEqualsStore(part);
@@ -283,7 +284,7 @@ final class Rig {
   }
 
   /** What the ledger finds lost if the store keeps only its first commits. */
-  Ledger.Loss lostAfter(int commits) {
+  IntentLogReader.Loss lostAfter(int commits) {
     Map<Long, Long> due = new HashMap<>();
     page().streams().forEach(part -> due.put(part.stream(), part.first() + part.states().length));
     return lost(slotsAt(commits), due);
@@ -292,9 +293,9 @@ final class Rig {
   /**
    * The figures alone, as a report gives them, which the store's own record can be held against.
    */
-  Ledger.Loss lost(Map<Long, long[]> reached, Map<Long, Long> due) {
-    Ledger.Loss loss = await(keeper.lost(reached, due));
-    return new Ledger.Loss(
+  IntentLogReader.Loss lost(Map<Long, long[]> reached, Map<Long, Long> due) {
+    IntentLogReader.Loss loss = await(keeper.lost(reached, due));
+    return new IntentLogReader.Loss(
         loss.transfers(),
         loss.amount(),
         loss.first(),
@@ -303,9 +304,9 @@ final class Rig {
   }
 
   /** What it should find. */
-  Ledger.Loss lossOf(int commits) {
+  IntentLogReader.Loss lossOf(int commits) {
     List<Transfer> gone = store.subList(commits, store.size());
-    return new Ledger.Loss(
+    return new IntentLogReader.Loss(
         gone.size(),
         gone.stream().mapToLong(Transfer::amount).sum(),
         gone.stream().limit(8).toList(),

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Dispute;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +28,10 @@ class SealingTest {
     assertThat(rig.status().counts()).isEqualTo(new Counts(5, 1, 0, 2));
     assertThat(rig.status().openStreams()).isZero();
     assertThat(rig.outcomes(writer).states())
-        .endsWith(Ledger.Outcomes.ACKNOWLEDGED, Ledger.Outcomes.SETTLED, Ledger.Outcomes.FENCED);
+        .endsWith(
+            IntentLogReader.Outcomes.ACKNOWLEDGED,
+            IntentLogReader.Outcomes.SETTLED,
+            IntentLogReader.Outcomes.FENCED);
   }
 
   @Test

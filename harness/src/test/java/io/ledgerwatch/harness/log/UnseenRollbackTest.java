@@ -2,7 +2,7 @@ package io.ledgerwatch.harness.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +40,7 @@ class UnseenRollbackTest {
     rig.await(taken);
 
     assertThat(rig.lostAfter(2))
-        .extracting(Ledger.Loss::transfers, Ledger.Loss::exact)
+        .extracting(IntentLogReader.Loss::transfers, IntentLogReader.Loss::exact)
         .containsExactly(8L, true);
   }
 
@@ -62,7 +62,7 @@ class UnseenRollbackTest {
   }
 
   private void requireNoFalseExactCount() {
-    Ledger.Loss loss = rig.lostAfter(2);
+    IntentLogReader.Loss loss = rig.lostAfter(2);
     assertThat(loss.exact() && loss.transfers() < 8).as("%s", loss).isFalse();
   }
 }

@@ -3,7 +3,7 @@ package io.ledgerwatch.harness.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Counts;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.log.protocol.Epochs;
@@ -37,7 +37,9 @@ class WritingTest {
     assertThat(
             rig.await(rig.keeper.outcomes(Map.of(writer.stream(), 9L))).streams().get(0).states())
         .containsExactly(
-            Ledger.Outcomes.ACKNOWLEDGED, Ledger.Outcomes.ABORTED, Ledger.Outcomes.SETTLED);
+            IntentLogReader.Outcomes.ACKNOWLEDGED,
+            IntentLogReader.Outcomes.ABORTED,
+            IntentLogReader.Outcomes.SETTLED);
     assertThat(rig.await(rig.keeper.transfers(Map.of(writer.stream(), new long[] {11, 9, 10, 12}))))
         .containsExactly(
             rig.store.get(9),

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.loss;
 
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mockito.ArgumentMatchers.any;
@@ -10,11 +9,12 @@ import static org.mockito.Mockito.when;
 
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.copy.Present;
-import io.ledgerwatch.audit.join.Join;
+import io.ledgerwatch.audit.exhibit.BranchExhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.offchain.BranchSearch;
 import io.ledgerwatch.audit.offchain.HistoryTail;
 import io.ledgerwatch.audit.offchain.Unverified;
@@ -41,7 +41,7 @@ class BranchSearchTest {
 
   @Test
   void itsOwnBranchBeginsAfterWhatItShares() {
-    Exhibit.Branch branch = stalledAt(12);
+    BranchExhibit branch = stalledAt(12);
     assertThat(branch.own()).isEqualTo(13);
     assertThat(branch.wentOn()).isTrue();
     assertThat(search.followsTheOthers("c", TAIL, branch.own())).isFalse();
@@ -73,24 +73,25 @@ class BranchSearchTest {
     verifyNoInteractions(log);
   }
 
-  private Exhibit.Branch stalledAt(long position) {
+  private BranchExhibit stalledAt(long position) {
     BranchSearch.Timeline timeline = mock(BranchSearch.Timeline.class);
     when(timeline.stalledAt("c", LAST)).thenReturn(Optional.of(position));
     return search.exhibit("c", TAIL, Optional.empty(), timeline);
   }
 
   private static BranchSearch search(Map<Long, Long> slotsOfC) {
-    Ledger.Outcomes one =
-        new Ledger.Outcomes(
+    IntentLogReader.Outcomes one =
+        new IntentLogReader.Outcomes(
             STREAM,
             0,
             1,
             true,
-            new byte[] {Ledger.Outcomes.ACKNOWLEDGED},
+            new byte[] {IntentLogReader.Outcomes.ACKNOWLEDGED},
             new long[] {12},
             new int[1]);
-    Ledger ledger = mock(Ledger.class);
-    when(ledger.outcomes(any())).thenReturn(completedFuture(new Ledger.Page(true, List.of(one))));
+    IntentLogReader ledger = mock(IntentLogReader.class);
+    when(ledger.outcomes(any()))
+        .thenReturn(completedFuture(new IntentLogReader.Page(true, List.of(one))));
     Unverified log =
         Unverified.ask(ledger, new Bank(7, 3, 300, 0, 5), 8, Join.State.opening(0))
             .join()

@@ -1,9 +1,8 @@
 package io.ledgerwatch.harness.loss;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.LostAmounts;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
@@ -46,7 +45,7 @@ class LossCountTest {
   void withNoPositionsAStreamsLatestLostTransferIsNotItsFirst() {
     Transfer early = new Transfer(1, 3, 0, 1, 5, Outcome.COMMITTED, 0, false);
     Transfer late = new Transfer(1, 40, 0, 1, 5, Outcome.COMMITTED, 0, false);
-    Ledger.Loss totals = new Ledger.Loss(38, 190, List.of(early, late), 0, true);
+    IntentLogReader.Loss totals = new IntentLogReader.Loss(38, 190, List.of(early, late), 0, true);
     assertThat(LossCount.mayBeFirst(early, totals)).isTrue();
     assertThat(LossCount.mayBeFirst(late, totals)).isFalse();
   }

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.pacing;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Pace;

@@ -13,7 +13,7 @@ import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Tallier;
 import io.ledgerwatch.audit.capture.Versions;
-import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.search.CapturedHistory;
 import io.ledgerwatch.audit.search.WindowSearch;
 import io.ledgerwatch.audit.workload.Bank;
@@ -102,7 +102,7 @@ class NarrowingTest {
           new WindowSearch.Side(
               sides.isEmpty() ? "a" : "b",
               new CapturedHistory(some),
-              Exhibit.Grain.POSITION,
+              StepExhibit.Grain.POSITION,
               true,
               true,
               false,

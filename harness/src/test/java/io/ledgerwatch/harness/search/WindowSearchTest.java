@@ -14,7 +14,7 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
-import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Grouping;
 import io.ledgerwatch.audit.judge.Judge;
@@ -89,7 +89,7 @@ class WindowSearchTest {
     }
     CapturedHistory history = new CapturedHistory(new Capture(List.of(), List.of(changes)));
     return new WindowSearch.Side(
-        copy, history, Exhibit.Grain.POSITION, copy.equals("a"), false, false, 99, List.of());
+        copy, history, StepExhibit.Grain.POSITION, copy.equals("a"), false, false, 99, List.of());
   }
 
   private static List<Transfer> logged(List<TransferId> ids) {

@@ -1,10 +1,9 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.harness.sim.schedule.RunSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
-
-import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.store.Mode;
 import org.junit.jupiter.api.Test;
 

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.schedule.BugSchedule;
 import io.ledgerwatch.harness.sim.schedule.LossSchedule;
@@ -7,8 +8,6 @@ import io.ledgerwatch.harness.sim.schedule.RunSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.schedule.TwoBugsSchedule;
-
-import io.ledgerwatch.harness.RunSpec;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;

@@ -1,13 +1,12 @@
 package io.ledgerwatch.harness.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.harness.sim.schedule.LossSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.ledgerwatch.audit.RunState;
 import org.junit.jupiter.api.Test;
 
 /**

@@ -1,19 +1,18 @@
 package io.ledgerwatch.harness.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ledgerwatch.harness.sim.engine.Fleet;
 import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.schedule.BugSchedule;
 import io.ledgerwatch.harness.sim.schedule.FleetSchedule;
+import io.ledgerwatch.harness.sim.schedule.FleetSchedule.Trouble;
 import io.ledgerwatch.harness.sim.schedule.LostAuditorsSchedule;
 import io.ledgerwatch.harness.sim.schedule.LostOpenerSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.schedule.SoundSchedule;
 import io.ledgerwatch.harness.sim.schedule.StaleClaimSchedule;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.ledgerwatch.harness.sim.schedule.FleetSchedule.Trouble;
 import io.ledgerwatch.harness.sim.store.Bug;
 import java.util.List;
 import java.util.Optional;

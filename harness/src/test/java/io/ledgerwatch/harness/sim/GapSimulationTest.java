@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ledgerwatch.harness.sim.schedule.CollectedGapSchedule;
 import io.ledgerwatch.harness.sim.schedule.CommonGapSchedule;
 import io.ledgerwatch.harness.sim.schedule.LostHistorySchedule;
@@ -8,9 +10,6 @@ import io.ledgerwatch.harness.sim.schedule.ReseedSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.schedule.StaleLeaderSchedule;
 import io.ledgerwatch.harness.sim.schedule.SwapSchedule;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.ledgerwatch.harness.sim.store.Mode;
 import org.junit.jupiter.api.Test;
 

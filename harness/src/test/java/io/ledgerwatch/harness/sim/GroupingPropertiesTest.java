@@ -1,17 +1,14 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.harness.sim.schedule.AbsentCopySchedule;
-import io.ledgerwatch.harness.sim.schedule.BugSchedule;
-import io.ledgerwatch.harness.sim.schedule.LossSchedule;
-import io.ledgerwatch.harness.sim.schedule.RunSchedule;
-import io.ledgerwatch.harness.sim.schedule.TwoBugsSchedule;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.evidence.Evidence;
 import io.ledgerwatch.audit.evidence.UnreadableEvidenceException;
-import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LossExhibit;
+import io.ledgerwatch.audit.exhibit.PlacementExhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Filings;
 import io.ledgerwatch.audit.judge.Grouping;
@@ -19,6 +16,11 @@ import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.harness.facts.Saved;
+import io.ledgerwatch.harness.sim.schedule.AbsentCopySchedule;
+import io.ledgerwatch.harness.sim.schedule.BugSchedule;
+import io.ledgerwatch.harness.sim.schedule.LossSchedule;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.TwoBugsSchedule;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,8 +60,7 @@ class GroupingPropertiesTest {
             samples.stream()
                 .flatMap(sample -> sample.filings.stream())
                 .<Class<?>>map(one -> one.exhibit().getClass()))
-        .contains(
-            Exhibit.Step.class, Exhibit.Placement.class, Exhibit.Row.class, Exhibit.Loss.class);
+        .contains(StepExhibit.class, PlacementExhibit.class, RowExhibit.class, LossExhibit.class);
   }
 
   @Test

@@ -1,11 +1,5 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.harness.sim.engine.Broken;
-import io.ledgerwatch.harness.sim.engine.SimNode;
-import io.ledgerwatch.harness.sim.engine.Specs;
-import io.ledgerwatch.harness.sim.schedule.Schedules;
-import io.ledgerwatch.harness.sim.schedule.SoundSchedule;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.ForwardingSnapshot;
@@ -21,6 +15,11 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+import io.ledgerwatch.harness.sim.schedule.SoundSchedule;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;

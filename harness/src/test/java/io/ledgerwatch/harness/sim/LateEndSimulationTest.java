@@ -1,11 +1,5 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.harness.sim.engine.SimNode;
-import io.ledgerwatch.harness.sim.engine.Specs;
-import io.ledgerwatch.harness.sim.engine.World;
-import io.ledgerwatch.harness.sim.schedule.RunSchedule;
-import io.ledgerwatch.harness.sim.schedule.Schedules;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.mockito.AdditionalAnswers.delegatesTo;
 import static org.mockito.ArgumentMatchers.argThat;
@@ -15,6 +9,11 @@ import static org.mockito.Mockito.mock;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.log.writer.QuorumLog;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.worker.Load;
 import io.ledgerwatch.harness.worker.Workers;
 import java.time.Duration;

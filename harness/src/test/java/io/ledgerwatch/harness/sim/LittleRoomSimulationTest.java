@@ -1,5 +1,11 @@
 package io.ledgerwatch.harness.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.capture.AuditorRoom;
 import io.ledgerwatch.harness.sim.engine.Broken;
 import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.Specs;
@@ -9,13 +15,6 @@ import io.ledgerwatch.harness.sim.schedule.OffChainSchedule;
 import io.ledgerwatch.harness.sim.schedule.RunSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.ledgerwatch.audit.ReasonCode;
-import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.harness.capture.AuditorRoom;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;

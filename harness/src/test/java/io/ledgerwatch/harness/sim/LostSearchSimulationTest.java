@@ -1,11 +1,10 @@
 package io.ledgerwatch.harness.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.harness.sim.schedule.BugSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;

@@ -1,13 +1,5 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.harness.sim.engine.Broken;
-import io.ledgerwatch.harness.sim.engine.SimNode;
-import io.ledgerwatch.harness.sim.engine.Specs;
-import io.ledgerwatch.harness.sim.engine.World;
-import io.ledgerwatch.harness.sim.schedule.RunSchedule;
-import io.ledgerwatch.harness.sim.schedule.Schedules;
-import io.ledgerwatch.harness.sim.schedule.WrongAnswerSchedule;
-
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.ForwardingStore;
@@ -17,6 +9,13 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+import io.ledgerwatch.harness.sim.schedule.WrongAnswerSchedule;
 import io.ledgerwatch.harness.sim.store.Mode;
 import java.time.Duration;
 import java.util.List;

@@ -1,15 +1,14 @@
 package io.ledgerwatch.harness.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.harness.sim.schedule.Schedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.schedule.SoundSchedule;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.ledgerwatch.api.CopyState;
-import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.testing.KnownIssue;
 import org.junit.jupiter.api.Test;

@@ -1,11 +1,10 @@
 package io.ledgerwatch.harness.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ledgerwatch.harness.sim.schedule.MembersGapSchedule;
 import io.ledgerwatch.harness.sim.schedule.OffChainSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.ledgerwatch.harness.sim.store.Mode;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

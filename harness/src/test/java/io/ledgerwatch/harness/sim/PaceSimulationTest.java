@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ledgerwatch.harness.sim.schedule.BusyLeaderSchedule;
 import io.ledgerwatch.harness.sim.schedule.DistantCopySchedule;
 import io.ledgerwatch.harness.sim.schedule.FixedWaitSchedule;
@@ -8,9 +10,6 @@ import io.ledgerwatch.harness.sim.schedule.OverloadSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.schedule.SlowingSchedule;
 import io.ledgerwatch.harness.sim.schedule.StoppedAuditSchedule;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 

@@ -1,13 +1,5 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.harness.sim.engine.Broken;
-import io.ledgerwatch.harness.sim.engine.SimNode;
-import io.ledgerwatch.harness.sim.engine.Specs;
-import io.ledgerwatch.harness.sim.engine.World;
-import io.ledgerwatch.harness.sim.schedule.BusySearchSchedule;
-import io.ledgerwatch.harness.sim.schedule.RunSchedule;
-import io.ledgerwatch.harness.sim.schedule.Schedules;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.ForwardingStore;
@@ -21,6 +13,13 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.BusySearchSchedule;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.store.Mode;
 import java.util.List;
 import java.util.Optional;

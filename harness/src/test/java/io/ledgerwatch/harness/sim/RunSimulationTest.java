@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ledgerwatch.harness.sim.schedule.AbsentCopySchedule;
 import io.ledgerwatch.harness.sim.schedule.BookkeepingSchedule;
 import io.ledgerwatch.harness.sim.schedule.BugSchedule;
@@ -16,9 +18,6 @@ import io.ledgerwatch.harness.sim.schedule.SecondBugSchedule;
 import io.ledgerwatch.harness.sim.schedule.SkipAndLossSchedule;
 import io.ledgerwatch.harness.sim.schedule.SoundSchedule;
 import io.ledgerwatch.harness.sim.schedule.TwoBugsSchedule;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import java.util.stream.LongStream;

@@ -1,11 +1,10 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.harness.sim.schedule.BugSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
-
-import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Plant;

@@ -1,5 +1,8 @@
 package io.ledgerwatch.harness.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.engine.Broken;
 import io.ledgerwatch.harness.sim.engine.SimLauncher;
 import io.ledgerwatch.harness.sim.engine.SlowLinks;
@@ -10,10 +13,6 @@ import io.ledgerwatch.harness.sim.schedule.LossSchedule;
 import io.ledgerwatch.harness.sim.schedule.RunSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Plant;

@@ -1,14 +1,13 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.harness.sim.schedule.LapseSchedule;
-import io.ledgerwatch.harness.sim.schedule.OmittedWriteSchedule;
-import io.ledgerwatch.harness.sim.schedule.Schedules;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CopyState;
-import io.ledgerwatch.harness.sim.schedule.LapseSchedule.Sequel;
+import io.ledgerwatch.harness.sim.schedule.MemberRollbackSchedule;
+import io.ledgerwatch.harness.sim.schedule.MemberRollbackSchedule.Sequel;
+import io.ledgerwatch.harness.sim.schedule.OmittedWriteSchedule;
 import io.ledgerwatch.harness.sim.schedule.OmittedWriteSchedule.Mishap;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.testing.KnownIssue;
 import java.util.Map;
@@ -18,7 +17,8 @@ import org.junit.jupiter.api.Test;
 class SoundCopiesSimulationTest {
   @Test
   void aMemberThatGoesBackAndDivergesIsBlamedAtItsFirstLostTransfer() {
-    assertThat(Schedules.requireAllHold(12, seed -> new LapseSchedule(seed, Sequel.DIVERGES)))
+    assertThat(
+            Schedules.requireAllHold(12, seed -> new MemberRollbackSchedule(seed, Sequel.DIVERGES)))
         .containsKeys("lost-history proven", "replayed");
   }
 
@@ -26,34 +26,39 @@ class SoundCopiesSimulationTest {
   void theOthersAreNotBlamedForWhatItAcknowledgesThen() {
     assertThat(
             Schedules.requireAllHold(
-                12, seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS)))
+                12, seed -> new MemberRollbackSchedule(seed, Sequel.DIVERGES_AND_ANSWERS)))
         .containsKey("lost-history proven");
   }
 
   /** The audit had seen no transfer on it, and all that it then acknowledges is a marker. */
   @Test
   void norIfItHadShownOnlyHeartbeats() {
-    Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 1001);
+    Schedules.requireStillHold(
+        seed -> new MemberRollbackSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 1001);
   }
 
   @Test
   void norIfANewLeaderKnowsOnlyTheRepliesOrder() {
-    Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 1093);
+    Schedules.requireStillHold(
+        seed -> new MemberRollbackSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 1093);
   }
 
   @Test
   void norForALaterMarkerThatItHasAtAVersionUsedAgain() {
-    Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.DIVERGES), 52075);
+    Schedules.requireStillHold(seed -> new MemberRollbackSchedule(seed, Sequel.DIVERGES), 52075);
   }
 
   /** Only an earlier leader had read the lost transfers on it. */
   @Test
   void itsLossIsNotCalledASplit() {
     Schedules.requireStillHold(
-        seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 52052, 52105);
+        seed -> new MemberRollbackSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 52052, 52105);
     assertThat(
             Schedules.requireAllHold(
-                6, seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS).underANewLeader()))
+                6,
+                seed ->
+                    new MemberRollbackSchedule(seed, Sequel.DIVERGES_AND_ANSWERS)
+                        .underANewLeader()))
         .containsKey("lost after it was read");
   }
 
@@ -61,22 +66,25 @@ class SoundCopiesSimulationTest {
   @Test
   void norAreTheOthersBlamedWhereRepliesHaveNoPositions() {
     Schedules.requireStillHold(
-        seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 52570, 70080);
+        seed -> new MemberRollbackSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 52570, 70080);
     Schedules.requireStillHold(
         Schedules.withModes(
-            seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), Mode.OWN_POSITIONS),
+            seed -> new MemberRollbackSchedule(seed, Sequel.DIVERGES_AND_ANSWERS),
+            Mode.OWN_POSITIONS),
         590);
   }
 
   @Test
   void norIfItWentBackUnseenAndStillTakesTheirHeartbeats() {
-    Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 70083);
+    Schedules.requireStillHold(
+        seed -> new MemberRollbackSchedule(seed, Sequel.DIVERGES_AND_ANSWERS), 70083);
   }
 
   @Test
   void norIfItThenTakesATransferThatTheLostOnesHadOvertaken() {
     Schedules.requireStillHold(
-        seed -> new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS).withATransferOvertaken(),
+        seed ->
+            new MemberRollbackSchedule(seed, Sequel.DIVERGES_AND_ANSWERS).withATransferOvertaken(),
         5,
         35);
   }
@@ -88,7 +96,8 @@ class SoundCopiesSimulationTest {
   void norIfTheStoreHasNoTokensToShowWhoRestarted() {
     Schedules.requireStillHold(
         seed -> {
-          LapseSchedule run = new LapseSchedule(seed, Sequel.DIVERGES_AND_ANSWERS);
+          MemberRollbackSchedule run =
+              new MemberRollbackSchedule(seed, Sequel.DIVERGES_AND_ANSWERS);
           run.cluster.telling = state -> CopyState.UNKNOWN;
           return run.withATransferOvertaken();
         },
@@ -101,7 +110,7 @@ class SoundCopiesSimulationTest {
   void norForALaterTransferThatItHasAtAPositionOfItsOwn() {
     Schedules.requireStillHold(
         Schedules.where(
-            seed -> new LapseSchedule(seed, Sequel.DIVERGES),
+            seed -> new MemberRollbackSchedule(seed, Sequel.DIVERGES),
             one -> one.troubled && one.modes.contains(Mode.OWN_POSITIONS)),
         128);
   }
@@ -110,7 +119,8 @@ class SoundCopiesSimulationTest {
   void aNewLeaderSeesByAnotherMembersHistoryThatItHasGoneOn() {
     Schedules.requireStillHold(
         Schedules.withModes(
-            seed -> new LapseSchedule(seed, Sequel.DIVERGES).underANewLeader(), Mode.OWN_POSITIONS),
+            seed -> new MemberRollbackSchedule(seed, Sequel.DIVERGES).underANewLeader(),
+            Mode.OWN_POSITIONS),
         100,
         107,
         115);
@@ -118,8 +128,8 @@ class SoundCopiesSimulationTest {
 
   @Test
   void aMemberThatGoesBackAndCatchesUpIsSound() {
-    Schedules.requireAllHold(8, seed -> new LapseSchedule(seed, Sequel.CATCHES_UP));
-    Schedules.requireStillHold(seed -> new LapseSchedule(seed, Sequel.CATCHES_UP), 20);
+    Schedules.requireAllHold(8, seed -> new MemberRollbackSchedule(seed, Sequel.CATCHES_UP));
+    Schedules.requireStillHold(seed -> new MemberRollbackSchedule(seed, Sequel.CATCHES_UP), 20);
   }
 
   @Test

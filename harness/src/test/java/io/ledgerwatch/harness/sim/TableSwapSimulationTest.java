@@ -1,16 +1,16 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.harness.sim.engine.World;
-import io.ledgerwatch.harness.sim.schedule.RunSchedule;
-import io.ledgerwatch.harness.sim.schedule.Schedules;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.RowExhibit;
+import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Mode;
 import java.util.List;
@@ -173,8 +173,8 @@ class TableSwapSimulationTest {
               .map(Filing::exhibit)
               .anyMatch(
                   one ->
-                      (one instanceof Exhibit.Step step && step.copy().equals("follower"))
-                          || (one instanceof Exhibit.Row row && row.copy().equals("follower")));
+                      (one instanceof StepExhibit step && step.copy().equals("follower"))
+                          || (one instanceof RowExhibit row && row.copy().equals("follower")));
       require(
           blamed.equals(read ? List.of("follower", "replica-1") : List.of("replica-1")),
           Invariant.RIGHT_FINDING,

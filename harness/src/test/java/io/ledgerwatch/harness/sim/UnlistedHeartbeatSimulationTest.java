@@ -1,13 +1,12 @@
 package io.ledgerwatch.harness.sim;
 
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.harness.sim.schedule.RunSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
-
-import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
 import java.util.List;

@@ -1,11 +1,5 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.harness.sim.engine.SimNode;
-import io.ledgerwatch.harness.sim.engine.Specs;
-import io.ledgerwatch.harness.sim.engine.World;
-import io.ledgerwatch.harness.sim.schedule.RunSchedule;
-import io.ledgerwatch.harness.sim.schedule.Schedules;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.AbandonedLogs;
@@ -18,6 +12,11 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
+import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
 import java.time.Duration;

@@ -1,10 +1,9 @@
 package io.ledgerwatch.harness.sim;
 
-import io.ledgerwatch.harness.sim.schedule.Schedules;
-import io.ledgerwatch.harness.sim.schedule.WrongAnswerSchedule;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.harness.sim.schedule.Schedules;
+import io.ledgerwatch.harness.sim.schedule.WrongAnswerSchedule;
 import io.ledgerwatch.harness.sim.schedule.WrongAnswerSchedule.Lie;
 import io.ledgerwatch.harness.sim.schedule.WrongAnswerSchedule.Past;
 import java.util.Arrays;

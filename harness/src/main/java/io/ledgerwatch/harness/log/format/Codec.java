@@ -1,7 +1,7 @@
 package io.ledgerwatch.harness.log.format;
 
 import io.ledgerwatch.audit.Counts;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
@@ -79,7 +79,7 @@ public final class Codec {
   }
 
   /** States and digests go as they are, and then each commit's position less the one before. */
-  public static void writeOutcomes(Ledger.Outcomes part, Out out) {
+  public static void writeOutcomes(IntentLogReader.Outcomes part, Out out) {
     byte[] states = part.states();
     out.unsigned(part.stream()).unsigned(part.first()).unsigned(part.firm()).flag(part.closed());
     ByteBuffer digests = ByteBuffer.allocate(states.length * Integer.BYTES);
@@ -94,7 +94,7 @@ public final class Codec {
     }
   }
 
-  public static Ledger.Outcomes outcomes(In in) {
+  public static IntentLogReader.Outcomes outcomes(In in) {
     long stream = in.unsigned();
     long first = in.unsigned();
     long firm = in.unsigned();
@@ -111,7 +111,7 @@ public final class Codec {
         positions[i] = last;
       }
     }
-    return new Ledger.Outcomes(stream, first, firm, closed, states, positions, digests);
+    return new IntentLogReader.Outcomes(stream, first, firm, closed, states, positions, digests);
   }
 
   static void writeReceipt(Receipt intent, Out out) {
@@ -180,6 +180,7 @@ public final class Codec {
   }
 
   private static boolean hasPosition(byte state) {
-    return state == Ledger.Outcomes.ACKNOWLEDGED || state == Ledger.Outcomes.SETTLED;
+    return state == IntentLogReader.Outcomes.ACKNOWLEDGED
+        || state == IntentLogReader.Outcomes.SETTLED;
   }
 }

@@ -3,7 +3,7 @@ package io.ledgerwatch.harness.log.node;
 import io.ledgerwatch.harness.log.disk.Disk;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Cursor;
-import io.ledgerwatch.harness.log.search.LedgerAnswers;
+import io.ledgerwatch.harness.log.search.IntentLogAnswers;
 import io.ledgerwatch.harness.log.search.Search;
 import io.ledgerwatch.harness.log.search.SegmentWalk;
 import io.ledgerwatch.harness.log.stream.StreamView;
@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Answers from a log node's memory, and searches its segments off its loop. */
-record DiskHolder(Holdings holdings, Disk disk) implements LedgerAnswers.Holder {
+record DiskHolder(Holdings holdings, Disk disk) implements IntentLogAnswers.Holder {
   @Override
   public @Nullable StreamView view(long stream) {
     Replica replica = holdings.get(stream);

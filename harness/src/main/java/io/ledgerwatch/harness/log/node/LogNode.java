@@ -12,7 +12,7 @@ import io.ledgerwatch.harness.log.protocol.Append;
 import io.ledgerwatch.harness.log.protocol.Listing;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
 import io.ledgerwatch.harness.log.protocol.Sealed;
-import io.ledgerwatch.harness.log.search.LedgerAnswers;
+import io.ledgerwatch.harness.log.search.IntentLogAnswers;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Network;
@@ -75,7 +75,7 @@ public final class LogNode {
     LogCalls.serve(network, loop, LogCalls.SEAL, this::seal);
     LogCalls.serve(network, loop, LogCalls.CLOSE, this::close);
     LogCalls.serve(network, loop, LogCalls.HAND_IN, this::handIn);
-    LedgerAnswers.serve(network, loop, new DiskHolder(holdings, disk));
+    IntentLogAnswers.serve(network, loop, new DiskHolder(holdings, disk));
     loop.every(TICK, this::tick);
     if (spec.keepLog()) {
       Archive archive = new Archive(peers, network, loop, holdings, disk);

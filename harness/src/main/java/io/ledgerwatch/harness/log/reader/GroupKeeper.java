@@ -4,7 +4,7 @@ import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Dispute;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.harness.log.LedgerKeeper;
+import io.ledgerwatch.harness.log.IntentLogKeeper;
 import io.ledgerwatch.harness.log.Settler;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Cursor;
@@ -81,7 +81,7 @@ final class GroupKeeper {
     verified.keySet().removeIf(stream -> !lister.holds(stream));
   }
 
-  CompletableFuture<LedgerKeeper.LogStatus> status() {
+  CompletableFuture<IntentLogKeeper.LogStatus> status() {
     return lister.list(verified, STATUS_GRACE).thenApply(this::status);
   }
 
@@ -109,7 +109,7 @@ final class GroupKeeper {
     return poll.ask(List.of(node), begin, all -> false).thenApply(heard -> !heard.isEmpty());
   }
 
-  private LedgerKeeper.LogStatus status(GroupView view) {
+  private IntentLogKeeper.LogStatus status(GroupView view) {
     Counts counts = view.counts();
     Map<Long, Long> ends = view.ends();
     List<Closure> unheard = new ArrayList<>();
@@ -140,7 +140,7 @@ final class GroupKeeper {
         .filter(dispute -> dispute.settled().outcome() == Outcome.UNKNOWN)
         .limit(1)
         .forEach(dispute -> losses.add(Dispute.unrecorded(dispute.told())));
-    return new LedgerKeeper.LogStatus(
+    return new IntentLogKeeper.LogStatus(
         view.hasEveryStream(),
         lastCounts,
         view.hasEveryStream() ? Map.of(number, counts) : Map.of(),

@@ -2,7 +2,7 @@ package io.ledgerwatch.harness.log.reader;
 
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.harness.log.LedgerKeeper;
+import io.ledgerwatch.harness.log.IntentLogKeeper;
 import io.ledgerwatch.harness.log.protocol.Epochs;
 import io.ledgerwatch.harness.log.protocol.Listing;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
@@ -68,7 +68,7 @@ final class Lister {
   /**
    * Lists the log nodes.
    *
-   * @param verified told to them, as in {@link LedgerKeeper#trim}
+   * @param verified told to them, as in {@link IntentLogKeeper#trim}
    * @param grace how long the third node still gets once two have answered for everything
    */
   CompletableFuture<GroupView> list(Map<Long, Long> verified, Duration grace) {

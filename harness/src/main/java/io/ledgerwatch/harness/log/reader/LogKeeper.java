@@ -4,7 +4,7 @@ import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Dispute;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.harness.log.LedgerKeeper;
+import io.ledgerwatch.harness.log.IntentLogKeeper;
 import io.ledgerwatch.harness.log.Settler;
 import io.ledgerwatch.harness.log.format.Acknowledged;
 import io.ledgerwatch.harness.log.protocol.Poll;
@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The whole intent log, as a lead auditor reads and tends it. Its work is done on one loop. */
-public final class LogKeeper implements LedgerKeeper {
+public final class LogKeeper implements IntentLogKeeper {
   private static final int MAX_LOSSES = 8;
   private static final int MAX_DISPUTES = 8;
 

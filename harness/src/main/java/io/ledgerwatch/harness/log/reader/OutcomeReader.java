@@ -1,6 +1,6 @@
 package io.ledgerwatch.harness.log.reader;
 
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.harness.log.format.Codec;
 import io.ledgerwatch.harness.log.protocol.Listing;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
@@ -36,11 +36,11 @@ final class OutcomeReader {
     this.poll = poll;
   }
 
-  CompletableFuture<Ledger.Page> read(Map<Long, Long> from) {
+  CompletableFuture<IntentLogReader.Page> read(Map<Long, Long> from) {
     return read(from, true);
   }
 
-  private CompletableFuture<Ledger.Page> read(Map<Long, Long> from, boolean mayRetry) {
+  private CompletableFuture<IntentLogReader.Page> read(Map<Long, Long> from, boolean mayRetry) {
     return lister
         .list(Map.of(), GRACE)
         .thenCompose(
@@ -50,7 +50,7 @@ final class OutcomeReader {
                     .thenCompose(holders -> read(from, view, longest(holders), mayRetry)));
   }
 
-  private CompletableFuture<Ledger.Page> read(
+  private CompletableFuture<IntentLogReader.Page> read(
       Map<Long, Long> from, GroupView view, Map<Long, Source> sources, boolean mayRetry) {
     return fetch(from, sources)
         .thenCompose(
@@ -59,13 +59,13 @@ final class OutcomeReader {
                 return read(from, false);
               }
               boolean whole = view.hasEveryIntent() && parts.size() == sources.size();
-              List<Ledger.Outcomes> streams = new ArrayList<>();
-              for (Ledger.Outcomes part : parts) {
+              List<IntentLogReader.Outcomes> streams = new ArrayList<>();
+              for (IntentLogReader.Outcomes part : parts) {
                 Source source = Objects.requireNonNull(sources.get(part.stream()));
                 whole &= part.first() + part.states().length >= source.status().counts().recorded();
                 streams.add(part.firmBelow(view.firm(part.stream())));
               }
-              return CompletableFuture.completedFuture(new Ledger.Page(whole, streams));
+              return CompletableFuture.completedFuture(new IntentLogReader.Page(whole, streams));
             });
   }
 
@@ -86,7 +86,7 @@ final class OutcomeReader {
     return Listing.Status.KNOWLEDGE.compare(one.status(), other.status()) >= 0 ? one : other;
   }
 
-  private CompletableFuture<List<Ledger.Outcomes>> fetch(
+  private CompletableFuture<List<IntentLogReader.Outcomes>> fetch(
       Map<Long, Long> from, Map<Long, Source> sources) {
     Map<String, List<Map<Long, Long>>> calls = new TreeMap<>();
     Map<String, Long> sizes = new HashMap<>();
@@ -103,14 +103,14 @@ final class OutcomeReader {
           }
           its.get(its.size() - 1).put(stream, first);
         });
-    List<CompletableFuture<List<Ledger.Outcomes>>> answers = new ArrayList<>();
+    List<CompletableFuture<List<IntentLogReader.Outcomes>>> answers = new ArrayList<>();
     calls.forEach((holder, its) -> its.forEach(one -> answers.add(call(holder, one, its.size()))));
     return Poll.all(answers).thenApply(lists -> lists.stream().flatMap(List::stream).toList());
   }
 
-  private CompletableFuture<List<Ledger.Outcomes>> call(
+  private CompletableFuture<List<IntentLogReader.Outcomes>> call(
       String holder, Map<Long, Long> from, int callsAtOnce) {
-    Poll.Question<List<Ledger.Outcomes>> question =
+    Poll.Question<List<IntentLogReader.Outcomes>> question =
         new Poll.Question<>(
             LogCalls.OUTCOMES,
             Codec.writeNumbers(new Out(), from),

@@ -1,6 +1,6 @@
 package io.ledgerwatch.harness.log.reader;
 
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.log.format.Closure;
@@ -9,7 +9,7 @@ import io.ledgerwatch.harness.log.format.Cursor;
 import io.ledgerwatch.harness.log.protocol.Listing;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
 import io.ledgerwatch.harness.log.protocol.Poll;
-import io.ledgerwatch.harness.log.search.LedgerAnswers;
+import io.ledgerwatch.harness.log.search.IntentLogAnswers;
 import io.ledgerwatch.harness.log.search.LossSearch;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Method;
@@ -71,7 +71,7 @@ final class RecordReader {
         .thenApply(answers -> union(answers.values()));
   }
 
-  CompletableFuture<Ledger.Loss> lost(
+  CompletableFuture<IntentLogReader.Loss> lost(
       Map<Long, long[]> reached, Map<Long, Long> due, boolean bySlot) {
     return lister
         .list(Map.of(), GRACE)
@@ -88,14 +88,14 @@ final class RecordReader {
         .thenApply(LossSearch::sum);
   }
 
-  private CompletableFuture<Ledger.Loss> lost(
+  private CompletableFuture<IntentLogReader.Loss> lost(
       Map<Long, LossSearch.Slots> asked, GroupView view, Set<String> holders) {
     Out request = Codec.write(new Out(), asked, LossSearch.Slots::write);
-    Function<Map<String, LedgerAnswers.Lost>, Ledger.Loss> join =
+    Function<Map<String, IntentLogAnswers.Lost>, IntentLogReader.Loss> join =
         answers -> join(asked.keySet(), view, answers.values());
     return poll.ask(
             holders,
-            question(LogCalls.LOST, request, LedgerAnswers.Lost::read),
+            question(LogCalls.LOST, request, IntentLogAnswers.Lost::read),
             answers -> answers.size() >= 2 && join.apply(answers).exact())
         .thenApply(join);
   }
@@ -129,9 +129,9 @@ final class RecordReader {
   }
 
   /** Whatever a holder counts is lost, so the highest count of each stream is the best. */
-  private Ledger.Loss join(
-      Set<Long> streams, GroupView view, Collection<LedgerAnswers.Lost> answers) {
-    List<Ledger.Loss> parts = new ArrayList<>();
+  private IntentLogReader.Loss join(
+      Set<Long> streams, GroupView view, Collection<IntentLogAnswers.Lost> answers) {
+    List<IntentLogReader.Loss> parts = new ArrayList<>();
     // Two old disks may lack records, or whole streams, of which nobody else knows.
     boolean wentBack = view.listings().values().stream().filter(Listing::restored).count() >= 2;
     boolean exact = view.hasEveryIntent() && answers.size() >= 2 && !wentBack;
@@ -139,12 +139,12 @@ final class RecordReader {
       List<LossSearch.Result> results =
           answers.stream().flatMap(one -> Stream.ofNullable(one.streams().get(stream))).toList();
       long length = knownLength(stream, view);
-      Optional<Ledger.Loss> best =
+      Optional<IntentLogReader.Loss> best =
           results.stream()
               .map(LossSearch.Result::loss)
               .max(
-                  Comparator.comparingLong(Ledger.Loss::transfers)
-                      .thenComparing(Ledger.Loss::exact));
+                  Comparator.comparingLong(IntentLogReader.Loss::transfers)
+                      .thenComparing(IntentLogReader.Loss::exact));
       best.ifPresent(parts::add);
       exact &= view.isVouchedFor(stream);
       exact &= results.stream().anyMatch(one -> one.loss().exact() && one.length() >= length);
@@ -155,7 +155,7 @@ final class RecordReader {
             .flatMap(one -> one.first().stream())
             .toList();
     boolean mayEndLater = lister.closures().all().stream().anyMatch(Closure::endUnwitnessed);
-    parts.add(new Ledger.Loss(0, 0, first, 0, exact, mayEndLater, Map.of()));
+    parts.add(new IntentLogReader.Loss(0, 0, first, 0, exact, mayEndLater, Map.of()));
     return LossSearch.sum(parts);
   }
 
@@ -170,7 +170,7 @@ final class RecordReader {
             .orElse(0);
   }
 
-  private static long exactStreams(LedgerAnswers.Lost answer) {
+  private static long exactStreams(IntentLogAnswers.Lost answer) {
     return answer.streams().values().stream().filter(one -> one.loss().exact()).count();
   }
 

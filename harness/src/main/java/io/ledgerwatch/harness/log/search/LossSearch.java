@@ -1,6 +1,6 @@
 package io.ledgerwatch.harness.log.search;
 
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.log.format.Acknowledged;
@@ -32,7 +32,7 @@ public final class LossSearch extends Search {
   /**
    * What is asked about one stream.
    *
-   * @param reached as in {@link Ledger#lost}; may be empty if all the slots are
+   * @param reached as in {@link IntentLogReader#lost}; may be empty if all the slots are
    * @param due only transfers below this sequence number count
    * @param retired whether all of it was verified, so that only history going back can lose any
    * @param bySlot whether a slot may have lost a transfer though later ones are kept
@@ -54,11 +54,11 @@ public final class LossSearch extends Search {
    * @param length how much of the stream it has
    * @param loss with no transfers named, as those are given for all streams together
    */
-  public record Result(long length, Ledger.Loss loss) {
+  public record Result(long length, IntentLogReader.Loss loss) {
     public static Result read(In in) {
       return new Result(
           in.unsigned(),
-          new Ledger.Loss(
+          new IntentLogReader.Loss(
               in.unsigned(),
               in.unsigned(),
               List.of(),
@@ -142,7 +142,7 @@ public final class LossSearch extends Search {
   }
 
   /** Adds up losses that have no transfer in common. The amount stops at the largest number. */
-  public static Ledger.Loss sum(List<Ledger.Loss> losses) {
+  public static IntentLogReader.Loss sum(List<IntentLogReader.Loss> losses) {
     Earliest first = new Earliest();
     losses.forEach(loss -> loss.first().forEach(first::add));
     Map<Long, Long> sentLater = new HashMap<>();
@@ -151,20 +151,21 @@ public final class LossSearch extends Search {
         losses.stream()
             .map(loss -> BigInteger.valueOf(loss.amount()))
             .reduce(BigInteger.ZERO, BigInteger::add);
-    return new Ledger.Loss(
-        losses.stream().mapToLong(Ledger.Loss::transfers).sum(),
+    return new IntentLogReader.Loss(
+        losses.stream().mapToLong(IntentLogReader.Loss::transfers).sum(),
         amount.min(MAX_AMOUNT).longValueExact(),
         first.transfers(),
-        losses.stream().mapToLong(Ledger.Loss::highest).max().orElse(0),
-        losses.stream().allMatch(Ledger.Loss::exact),
-        losses.stream().anyMatch(Ledger.Loss::mayEndLater),
+        losses.stream().mapToLong(IntentLogReader.Loss::highest).max().orElse(0),
+        losses.stream().allMatch(IntentLogReader.Loss::exact),
+        losses.stream().anyMatch(IntentLogReader.Loss::mayEndLater),
         sentLater);
   }
 
   Result result() {
     long capped = amount.min(MAX_AMOUNT).longValueExact();
     return new Result(
-        offset(), new Ledger.Loss(transfers, capped, List.of(), highest, exact, false, sentLater));
+        offset(),
+        new IntentLogReader.Loss(transfers, capped, List.of(), highest, exact, false, sentLater));
   }
 
   @Override

@@ -1,6 +1,6 @@
 package io.ledgerwatch.harness.log.stream;
 
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
@@ -8,7 +8,9 @@ import io.ledgerwatch.harness.log.format.Decoder;
 import java.util.Arrays;
 import java.util.Optional;
 
-/** The columns of {@link Ledger.Outcomes} for the intents of one stream that are in memory. */
+/**
+ * The columns of {@link IntentLogReader.Outcomes} for the intents of one stream that are in memory.
+ */
 public final class OutcomeIndex implements Decoder.Sink {
   private static final int MIN_CAPACITY = 8;
   private static final int BYTES_EACH = Byte.BYTES + Long.BYTES + Integer.BYTES;
@@ -33,9 +35,13 @@ public final class OutcomeIndex implements Decoder.Sink {
 
   public static byte state(Transfer transfer) {
     return switch (transfer.outcome()) {
-      case UNKNOWN -> Ledger.Outcomes.OPEN;
-      case ABORTED -> transfer.settled() ? Ledger.Outcomes.FENCED : Ledger.Outcomes.ABORTED;
-      case COMMITTED -> transfer.settled() ? Ledger.Outcomes.SETTLED : Ledger.Outcomes.ACKNOWLEDGED;
+      case UNKNOWN -> IntentLogReader.Outcomes.OPEN;
+      case ABORTED ->
+          transfer.settled() ? IntentLogReader.Outcomes.FENCED : IntentLogReader.Outcomes.ABORTED;
+      case COMMITTED ->
+          transfer.settled()
+              ? IntentLogReader.Outcomes.SETTLED
+              : IntentLogReader.Outcomes.ACKNOWLEDGED;
     };
   }
 
@@ -65,24 +71,25 @@ public final class OutcomeIndex implements Decoder.Sink {
     int at = (int) (intent.sequence() - zero);
     if (intent.sequence() < first
         || intent.sequence() >= next
-        || states[at] == Ledger.Outcomes.OPEN) {
+        || states[at] == IntentLogReader.Outcomes.OPEN) {
       return Optional.empty();
     }
     return Optional.of(
         Transfer.of(
             intent.stream(),
             intent.receipt(),
-            Ledger.Outcomes.isAborted(states[at]) ? Outcome.ABORTED : Outcome.COMMITTED,
+            IntentLogReader.Outcomes.isAborted(states[at]) ? Outcome.ABORTED : Outcome.COMMITTED,
             positions[at],
-            Ledger.Outcomes.isSettled(states[at])));
+            IntentLogReader.Outcomes.isSettled(states[at])));
   }
 
   /** A copy of the columns from a sequence number on, of a limited length. */
-  public Ledger.Outcomes read(long stream, long from, int maxCount, long firm, boolean closed) {
+  public IntentLogReader.Outcomes read(
+      long stream, long from, int maxCount, long firm, boolean closed) {
     long start = Math.max(from, first);
     int begin = (int) (Math.min(start, next) - zero);
     int end = (int) Math.min(next - zero, (long) begin + maxCount);
-    return new Ledger.Outcomes(
+    return new IntentLogReader.Outcomes(
         stream,
         start,
         Math.min(firm, zero + end),

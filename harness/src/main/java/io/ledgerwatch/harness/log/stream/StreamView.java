@@ -1,7 +1,7 @@
 package io.ledgerwatch.harness.log.stream;
 
 import io.ledgerwatch.audit.Counts;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.log.format.Closure;
@@ -93,8 +93,9 @@ public final class StreamView {
   }
 
   /** Its outcomes from a sequence number on, as firm as this one holder has them. */
-  public Ledger.Outcomes outcomes(long from, int maxCount) {
-    Ledger.Outcomes read = records.index().read(stream(), from, maxCount, firstUnknown(), closed());
+  public IntentLogReader.Outcomes outcomes(long from, int maxCount) {
+    IntentLogReader.Outcomes read =
+        records.index().read(stream(), from, maxCount, firstUnknown(), closed());
     if (!closure.settlements().isEmpty()) {
       for (Transfer open : open()) {
         long at = open.sequence() - read.first();

@@ -10,7 +10,7 @@ import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.harness.log.protocol.Listing;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
-import io.ledgerwatch.harness.log.search.LedgerAnswers;
+import io.ledgerwatch.harness.log.search.IntentLogAnswers;
 import io.ledgerwatch.harness.log.search.Search;
 import io.ledgerwatch.harness.log.stream.Closures;
 import io.ledgerwatch.harness.log.stream.StreamView;
@@ -60,7 +60,7 @@ public final class QuorumLog implements IntentLog {
     int sharing = (spec.workerNodes().size() + groupCount - 1) / groupCount;
     budgetBytes = GROUP_BUDGET_BYTES / sharing;
     LogCalls.serve(network, loop, LogCalls.LIST, request -> list());
-    LedgerAnswers.serve(network, loop, new MemoryHolder());
+    IntentLogAnswers.serve(network, loop, new MemoryHolder());
     loop.every(TICK, this::tick);
   }
 
@@ -137,7 +137,7 @@ public final class QuorumLog implements IntentLog {
   }
 
   /** Answers from the records that are not yet verified. */
-  private final class MemoryHolder implements LedgerAnswers.Holder {
+  private final class MemoryHolder implements IntentLogAnswers.Holder {
     @Override
     public @Nullable StreamView view(long stream) {
       QuorumWriter writer = writers.get(stream);

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.sim.engine;
 
-
 /** An invariant that a schedule broke. */
 public final class Broken extends AssertionError {
   private static final long serialVersionUID = 1;

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.sim.engine;
 
-
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.sim.engine;
 
-import io.ledgerwatch.harness.sim.schedule.PacedSchedule;
-
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.ForwardingStore;
@@ -11,6 +9,7 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.harness.sim.schedule.PacedSchedule;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

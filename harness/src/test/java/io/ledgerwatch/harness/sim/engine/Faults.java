@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.sim.engine;
 
-
 import io.ledgerwatch.harness.RunSpec;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.sim.engine;
 
-
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Streams;

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.sim.engine;
 
-
 import io.ledgerwatch.harness.RunSpec;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -1,8 +1,7 @@
 package io.ledgerwatch.harness.sim.engine;
 
-
 import io.ledgerwatch.audit.Hash;
-import io.ledgerwatch.audit.Ledger;
+import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
@@ -43,15 +42,15 @@ public final class LedgerCheck {
   }
 
   /** Reads the outcomes that are not verified, and checks the answer when it comes. */
-  public CompletableFuture<Ledger.Page> outcomes(Ledger ledger, SimNode node) {
+  public CompletableFuture<IntentLogReader.Page> outcomes(IntentLogReader ledger, SimNode node) {
     Map<Long, Long> sent = truth.sentBelow();
-    CompletableFuture<Ledger.Page> page = ledger.outcomes(verified());
+    CompletableFuture<IntentLogReader.Page> page = ledger.outcomes(verified());
     node.when(page, (answer, failure) -> take(Objects.requireNonNull(answer), sent));
     return page;
   }
 
   /** Asks what the store would have lost if it had gone back to a version, and checks that. */
-  public void lost(Ledger ledger, SimNode node, long version) {
+  public void lost(IntentLogReader ledger, SimNode node, long version) {
     Map<Long, Long> due = truth.sentBelow();
     Map<Long, long[]> reached = new TreeMap<>();
     List<Transfer> gone = new ArrayList<>();
@@ -86,9 +85,9 @@ public final class LedgerCheck {
         });
   }
 
-  private void take(Ledger.Page page, Map<Long, Long> sentWhenAsked) {
+  private void take(IntentLogReader.Page page, Map<Long, Long> sentWhenAsked) {
     Map<Long, Long> reach = verified();
-    for (Ledger.Outcomes part : page.streams()) {
+    for (IntentLogReader.Outcomes part : page.streams()) {
       check(part);
       reach.merge(part.stream(), part.first() + part.states().length, Math::max);
     }
@@ -102,7 +101,7 @@ public final class LedgerCheck {
     }
   }
 
-  private void check(Ledger.Outcomes part) {
+  private void check(IntentLogReader.Outcomes part) {
     long stream = part.stream();
     long floor = verified.getOrDefault(stream, 0L);
     require(part.first() <= floor, Streams.name(stream) + " was trimmed to " + part.first());
@@ -118,10 +117,10 @@ public final class LedgerCheck {
       require(part.digests()[i] == intent.digest(Hash.key(spec.bank().seed())), name + " differs");
       require(
           intent.sequence() >= part.firm()
-              || (state != Ledger.Outcomes.OPEN
+              || (state != IntentLogReader.Outcomes.OPEN
                   && truth.isDecidedOnTwoDisks(stream, intent.sequence())),
           name + " is not firm");
-      if (state != Ledger.Outcomes.OPEN) {
+      if (state != IntentLogReader.Outcomes.OPEN) {
         truth.logged(
             new Transfer(
                 stream,
@@ -129,9 +128,9 @@ public final class LedgerCheck {
                 intent.from(),
                 intent.to(),
                 intent.amount(),
-                Ledger.Outcomes.isAborted(state) ? Outcome.ABORTED : Outcome.COMMITTED,
+                IntentLogReader.Outcomes.isAborted(state) ? Outcome.ABORTED : Outcome.COMMITTED,
                 part.positions()[i],
-                Ledger.Outcomes.isSettled(state)));
+                IntentLogReader.Outcomes.isSettled(state)));
       }
     }
   }

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.sim.engine;
 
-
 import io.ledgerwatch.audit.RunState;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

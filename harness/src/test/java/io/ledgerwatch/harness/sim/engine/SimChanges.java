@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.sim.engine;
 
-
 import io.ledgerwatch.harness.auditor.UnjudgedChanges;
 import io.ledgerwatch.harness.reads.BalanceChange;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.sim.engine;
 
-
 import io.ledgerwatch.harness.log.disk.Disk;
 import java.io.IOException;
 import java.util.Arrays;

@@ -1,19 +1,18 @@
 package io.ledgerwatch.harness.sim.engine;
 
-import io.ledgerwatch.harness.sim.schedule.RunSchedule;
-
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.workload.Workload;
-import io.ledgerwatch.harness.auditor.Hearing;
+import io.ledgerwatch.harness.auditor.DiskHandIn;
 import io.ledgerwatch.harness.auditor.RunObserver;
-import io.ledgerwatch.harness.facts.Deed;
-import io.ledgerwatch.harness.facts.Deeds;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.FaultRecord;
+import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.log.disk.LogMarks;
 import io.ledgerwatch.harness.log.writer.Courier;
 import io.ledgerwatch.harness.reads.Suspicions;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
 import io.ledgerwatch.harness.worker.ReplyBook;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,11 +31,11 @@ public final class SimLauncher {
 
   private final RunSchedule run;
   private final RunObserver observer;
-  private final Hearing hearing;
+  private final DiskHandIn hearing;
   private final Set<String> own;
   private final Predicate<String> isDown;
   private RunObserver.Known known;
-  private Deeds deeds = Deeds.NONE;
+  private FaultRecords deeds = FaultRecords.NONE;
   private boolean polling;
 
   public SimLauncher(RunSchedule run) {
@@ -57,14 +56,14 @@ public final class SimLauncher {
     SimNode node = run.world.start(name);
     observer = new RunObserver(run.spec, node, name.equals(FIRST), node::nanoTime);
     hearing =
-        new Hearing(
+        new DiskHandIn(
             new Courier(run.spec, node, node), observer, own, this::testimony, run::changeFile);
     node.every(period, this::poll);
   }
 
   /** Notes what it has done to a node, and tells the others from its next poll on. */
-  public void did(Deed deed) {
-    deeds = deeds.merge(Deeds.of(List.of(deed)));
+  public void did(FaultRecord deed) {
+    deeds = deeds.merge(FaultRecords.of(List.of(deed)));
   }
 
   public Optional<Saved> knows() {
@@ -90,7 +89,7 @@ public final class SimLauncher {
     if (!polling) {
       polling = true;
       readSuspicions();
-      if (!deeds.equals(Deeds.NONE)) {
+      if (!deeds.equals(FaultRecords.NONE)) {
         observer.learn(Facts.of(deeds));
       }
       observer

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.sim.engine;
 
-
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.In;

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.sim.engine;
 
-
 import io.ledgerwatch.harness.worker.ReplyDisk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.sim.engine;
 
-
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.KeyRange;

@@ -1,8 +1,7 @@
 package io.ledgerwatch.harness.sim.engine;
 
-import io.ledgerwatch.harness.sim.schedule.RunSchedule;
-
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.sim.schedule.RunSchedule;
 import java.util.List;
 
 /** Slow links that last to the end of a run. None may do more harm than the death of its node. */

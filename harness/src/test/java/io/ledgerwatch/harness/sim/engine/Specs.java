@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.sim.engine;
 
-
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.audit.workload.Terms;
 import io.ledgerwatch.harness.RunSpec;

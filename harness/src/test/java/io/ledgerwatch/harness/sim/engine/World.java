@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.sim.engine;
 
-
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

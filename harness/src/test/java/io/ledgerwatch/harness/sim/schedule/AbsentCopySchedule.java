@@ -1,11 +1,10 @@
 package io.ledgerwatch.harness.sim.schedule;
 
-import io.ledgerwatch.harness.sim.engine.Specs;
-
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Plant;

@@ -1,10 +1,5 @@
 package io.ledgerwatch.harness.sim.schedule;
 
-import io.ledgerwatch.harness.sim.engine.Broken;
-import io.ledgerwatch.harness.sim.engine.SimNode;
-import io.ledgerwatch.harness.sim.engine.Specs;
-import io.ledgerwatch.harness.sim.engine.World;
-
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
@@ -15,6 +10,10 @@ import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.writer.QuorumLog;
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.harness.sim.store.Misreader;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.worker.Load;

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.sim.schedule;
 
-
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.engine.Broken.Invariant;

@@ -1,7 +1,6 @@
 package io.ledgerwatch.harness.sim.schedule;
 
 import io.ledgerwatch.harness.sim.engine.Specs;
-
 import io.ledgerwatch.harness.sim.store.Cluster;
 import java.util.List;
 

@@ -1,11 +1,10 @@
 package io.ledgerwatch.harness.sim.schedule;
 
-import io.ledgerwatch.harness.sim.engine.SimNode;
-
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.sim.engine.SimNode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

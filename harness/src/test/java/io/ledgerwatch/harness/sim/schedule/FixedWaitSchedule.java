@@ -1,9 +1,8 @@
 package io.ledgerwatch.harness.sim.schedule;
 
+import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.World;
-
-import io.ledgerwatch.audit.RunState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

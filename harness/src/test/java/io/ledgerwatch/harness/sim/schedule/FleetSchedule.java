@@ -1,5 +1,13 @@
 package io.ledgerwatch.harness.sim.schedule;
 
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.harness.Roster;
+import io.ledgerwatch.harness.facts.FaultRecord;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.engine.Fleet;
 import io.ledgerwatch.harness.sim.engine.FleetLoad;
 import io.ledgerwatch.harness.sim.engine.Machine;
@@ -8,15 +16,6 @@ import io.ledgerwatch.harness.sim.engine.SimLauncher;
 import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.engine.World;
-
-import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Finding;
-import io.ledgerwatch.audit.ReasonCode;
-import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.audit.TransferId;
-import io.ledgerwatch.harness.Roster;
-import io.ledgerwatch.harness.facts.Deed;
-import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Commit;
 import io.ledgerwatch.harness.sim.store.Mode;
@@ -347,7 +346,7 @@ public final class FleetSchedule extends RunSchedule {
       world.isolate(launcher, begins);
     } else {
       long at = troubleAt / World.MILLISECOND;
-      Deed deed = Deed.begun(0, 1, node, at, at).seen("");
+      FaultRecord deed = FaultRecord.begun(0, 1, node, at, at).seen("");
       launchers
           .get(launcher)
           .did(begins ? deed : deed.endedAt(world.nowNanos() / World.MILLISECOND));

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.sim.schedule;
 
-
 /** A bug, while whoever leads is killed again and again, through the search and the closing. */
 public final class LeaderChurnSchedule extends BugSchedule {
 

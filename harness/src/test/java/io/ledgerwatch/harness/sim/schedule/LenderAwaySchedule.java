@@ -1,12 +1,11 @@
 package io.ledgerwatch.harness.sim.schedule;
 
-import io.ledgerwatch.harness.sim.engine.Specs;
-import io.ledgerwatch.harness.sim.engine.World;
-
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Plant;
 import io.ledgerwatch.harness.sim.store.SimCopy;

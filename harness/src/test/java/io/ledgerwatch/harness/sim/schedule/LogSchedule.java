@@ -1,17 +1,16 @@
 package io.ledgerwatch.harness.sim.schedule;
 
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.IntentLogReader;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.harness.log.IntentLogKeeper;
+import io.ledgerwatch.harness.log.reader.LogKeeper;
 import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.engine.LedgerCheck;
 import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.SimStore;
 import io.ledgerwatch.harness.sim.engine.Specs;
-
-import io.ledgerwatch.api.Store;
-import io.ledgerwatch.audit.Ledger;
-import io.ledgerwatch.audit.Streams;
-import io.ledgerwatch.harness.log.LedgerKeeper;
-import io.ledgerwatch.harness.log.reader.LogKeeper;
-import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.worker.Fencer;
 import io.ledgerwatch.harness.worker.Load;
 import java.time.Duration;
@@ -30,9 +29,9 @@ public class LogSchedule extends Schedule {
   private final SimStore store;
   private final LedgerCheck ledger = new LedgerCheck(world, spec, truth);
   private Load.Mode mode = Load.Mode.PAUSE;
-  private LedgerKeeper newestKeeper;
-  private LedgerKeeper.LogStatus status;
-  private LedgerKeeper.LogStatus latest;
+  private IntentLogKeeper newestKeeper;
+  private IntentLogKeeper.LogStatus status;
+  private IntentLogKeeper.LogStatus latest;
   private int listed;
   private long stoppedAt;
 
@@ -111,7 +110,7 @@ public class LogSchedule extends Schedule {
     load.direct(new Load.Order(mode, rate));
   }
 
-  private void lead(SimNode node, LedgerKeeper keeper) {
+  private void lead(SimNode node, IntentLogKeeper keeper) {
     if (mode == Load.Mode.PAUSE) {
       // A leader tends the log only once it has begun.
       return;
@@ -134,7 +133,7 @@ public class LogSchedule extends Schedule {
     }
   }
 
-  private void take(Ledger.Page page) {
+  private void take(IntentLogReader.Page page) {
     if (page.streams().stream().anyMatch(part -> Streams.epoch(part.stream()) > 2)) {
       world.mark("stream replaced");
     }

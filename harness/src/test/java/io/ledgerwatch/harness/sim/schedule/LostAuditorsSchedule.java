@@ -1,12 +1,11 @@
 package io.ledgerwatch.harness.sim.schedule;
 
-import io.ledgerwatch.harness.sim.engine.SimNode;
-import io.ledgerwatch.harness.sim.engine.Specs;
-
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

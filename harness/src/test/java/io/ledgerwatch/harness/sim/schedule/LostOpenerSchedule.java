@@ -1,9 +1,8 @@
 package io.ledgerwatch.harness.sim.schedule;
 
-import io.ledgerwatch.harness.sim.engine.World;
-
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.Roster;
+import io.ledgerwatch.harness.sim.engine.World;
 
 /**
  * The first leader has opened the bank, and is gone for good before it has told any other node. It

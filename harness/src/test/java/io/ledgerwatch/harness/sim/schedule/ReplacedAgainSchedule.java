@@ -1,11 +1,10 @@
 package io.ledgerwatch.harness.sim.schedule;
 
-import io.ledgerwatch.harness.sim.engine.Specs;
-
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.store.Cluster;
 
 /** A sound copy is reseeded four times, and is away for nearly all of the load or for a moment. */

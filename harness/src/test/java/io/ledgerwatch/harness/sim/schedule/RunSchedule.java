@@ -1,11 +1,5 @@
 package io.ledgerwatch.harness.sim.schedule;
 
-import io.ledgerwatch.harness.sim.engine.Broken;
-import io.ledgerwatch.harness.sim.engine.Reports;
-import io.ledgerwatch.harness.sim.engine.SimChanges;
-import io.ledgerwatch.harness.sim.engine.SimNode;
-import io.ledgerwatch.harness.sim.engine.Specs;
-
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.Reason;
@@ -26,7 +20,12 @@ import io.ledgerwatch.harness.deputy.Deputy;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.reader.LogKeeper;
+import io.ledgerwatch.harness.sim.engine.Broken;
 import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.Reports;
+import io.ledgerwatch.harness.sim.engine.SimChanges;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Commit;
 import io.ledgerwatch.harness.sim.store.Mode;
@@ -286,7 +285,8 @@ public abstract class RunSchedule extends Schedule {
         pass);
   }
 
-  public static void require(boolean holds, Invariant invariant, String otherwise, RunState report) {
+  public static void require(
+      boolean holds, Invariant invariant, String otherwise, RunState report) {
     if (!holds) {
       throw new Broken(
           invariant, otherwise + "\n" + Reports.describe(report).indent(4).stripTrailing());

@@ -1,14 +1,5 @@
 package io.ledgerwatch.harness.sim.schedule;
 
-import io.ledgerwatch.harness.sim.engine.Broken;
-import io.ledgerwatch.harness.sim.engine.Faults;
-import io.ledgerwatch.harness.sim.engine.SimDisk;
-import io.ledgerwatch.harness.sim.engine.SimNode;
-import io.ledgerwatch.harness.sim.engine.SimReplyDisk;
-import io.ledgerwatch.harness.sim.engine.Specs;
-import io.ledgerwatch.harness.sim.engine.Truth;
-import io.ledgerwatch.harness.sim.engine.World;
-
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.RunSpec;
@@ -17,6 +8,14 @@ import io.ledgerwatch.harness.log.writer.QuorumLog;
 import io.ledgerwatch.harness.reads.MemoryBook;
 import io.ledgerwatch.harness.reads.ReadDoubt;
 import io.ledgerwatch.harness.reads.SuspicionBook;
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.Faults;
+import io.ledgerwatch.harness.sim.engine.SimDisk;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.SimReplyDisk;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.Truth;
+import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.harness.worker.Load;
 import io.ledgerwatch.harness.worker.Workers;
 import java.time.Duration;

@@ -2,7 +2,6 @@ package io.ledgerwatch.harness.sim.schedule;
 
 import io.ledgerwatch.harness.sim.engine.Broken;
 import io.ledgerwatch.harness.sim.engine.World;
-
 import io.ledgerwatch.harness.sim.store.Mode;
 import java.util.HashMap;
 import java.util.List;
@@ -68,7 +67,8 @@ public final class Schedules {
   }
 
   /** For each seed, the first of its own thousand schedules that draws all of some modes. */
-  public static LongFunction<Schedule> withModes(LongFunction<RunSchedule> schedules, Mode... modes) {
+  public static LongFunction<Schedule> withModes(
+      LongFunction<RunSchedule> schedules, Mode... modes) {
     return where(schedules, one -> one.modes.containsAll(List.of(modes)));
   }
 

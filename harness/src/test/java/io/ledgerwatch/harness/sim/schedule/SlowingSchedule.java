@@ -1,10 +1,9 @@
 package io.ledgerwatch.harness.sim.schedule;
 
-import io.ledgerwatch.harness.sim.engine.SimNode;
-import io.ledgerwatch.harness.sim.engine.World;
-
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,10 +1,9 @@
 package io.ledgerwatch.harness.sim.schedule;
 
-import io.ledgerwatch.harness.sim.engine.Specs;
-
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Commit;
 import io.ledgerwatch.harness.sim.store.SimCopy;

@@ -1,8 +1,7 @@
 package io.ledgerwatch.harness.sim.schedule;
 
-import io.ledgerwatch.harness.sim.engine.SimNode;
-
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.sim.engine.SimNode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

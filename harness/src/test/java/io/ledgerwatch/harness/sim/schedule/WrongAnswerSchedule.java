@@ -1,10 +1,5 @@
 package io.ledgerwatch.harness.sim.schedule;
 
-import io.ledgerwatch.harness.sim.engine.Broken;
-import io.ledgerwatch.harness.sim.engine.SimLauncher;
-import io.ledgerwatch.harness.sim.engine.SimNode;
-import io.ledgerwatch.harness.sim.engine.Specs;
-
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.ForwardingStore;
@@ -22,6 +17,10 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.harness.sim.engine.SimLauncher;
+import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
 import java.nio.charset.StandardCharsets;
@@ -76,7 +75,8 @@ public final class WrongAnswerSchedule extends RunSchedule {
     NO_ACCOUNT_BEFORE_A_TRANSFER(Past.values()),
     MORE_THAN_THE_BANK_BEFORE_A_TRANSFER(Past.values());
 
-    @SuppressWarnings("ImmutableEnumChecker") public // The list cannot be changed.
+    @SuppressWarnings("ImmutableEnumChecker")
+    public // The list cannot be changed.
     final List<Past> copies;
 
     Lie(Past... copies) {
