@@ -21,10 +21,19 @@ Only the last was built. The others were weighed by reading.
 This option had been rejected once, because a role that sees fewer rows makes a check pass. That risk is now met by refusing:
 
 - The function turns `row_security` off, so the server raises an error where a policy would hide rows.
-- The check's plan has its views written out. If that asks who the reader is, or reads sessions that the role may not see, the check is refused. The locks that a check holds were the first idea for this, but they cannot tell a view that is read directly from one that a `SECURITY DEFINER` function reads, so the user would have had no way out.
-- The plan alone was not enough, as it does not show the queries of a function that is not inlined. A PL/pgSQL check that went through `information_schema.tables` skipped a table that the role could not read, and passed where it had failed before. So the source of each function and view that a check names is searched too, except for definers.
+- The server parses the check into a function's body, which is rolled back. That tree leads to every view, function, operator and default argument that runs with the reader's rights. A function is taken only if the catalog shows that it treats all readers alike. Code that the server has no tree of, such as PL/pgSQL, is refused unread, unless it is a definer.
 
-A name that a function builds as it runs is not followed, and the manual says so. A login with no second role, which could run plain checks, must now be given one.
+Three earlier ideas for the second point failed:
+
+| idea | why it failed |
+|---|---|
+| Look at the locks that a check holds | They cannot tell a view that is read directly from one that a definer reads, so the user would have had no way out. |
+| Search the check's plan for words such as `CURRENT_USER` | A plan leaves out the queries of a function that is not inlined, and also `VALUES` lists and `LIMIT`. A PL/pgSQL check that went through `information_schema.tables` skipped a table, and passed. |
+| Search the source of those functions too | It missed a bare `user`, and names that a function builds as it runs. No list of words can end that. |
+
+`debug_print_plan` would show every query that a function runs, but it also writes them all to the server's log. The price of the chosen way is that a harmless PL/pgSQL helper must be declared `SECURITY DEFINER`, and that a rare function of the server's, such as `version()`, is refused too. Both are refusals that name the function, where a gap in a list of words was a false pass.
+
+A login with no second role, which could run plain checks, must now be given one.
 
 A cursor cannot leave the function, since it would then run with its reader's rights, and the function cannot declare columns that it does not know. JSON would change values, such as `t` to `true`. So it splits the text of each row, which holds each value as a client would get it.
 

@@ -15,7 +15,6 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
-import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -97,7 +96,8 @@ class OwnChecksTest extends OnASharedServer {
         "with x as (delete from account returning id) table x | read-only",
         "select id from account for update | read-only",
         "select pg_drop_replication_slot('theirs') | to use replication slots",
-        "select pg_cancel_backend(pid) from pg_stat_activity where state = 'idle' | needs pg_monitor",
+        "select pg_cancel_backend(pid) from pg_stat_activity where state = 'idle' | function pg_cancel_backend",
+        "select pid from pg_stat_activity where state = 'idle' | needs pg_monitor",
         "select id from account where id = $1 | no parameter $1",
         "select id from account where id = 'x' | invalid input"
       })
@@ -109,7 +109,7 @@ class OwnChecksTest extends OnASharedServer {
         .containsExactly(List.of("50"));
   }
 
-  /** The function acts only once the check is prepared, and builds the call as it runs. */
+  /** The function is called only once the check is prepared, and builds the call as it runs. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -130,7 +130,7 @@ class OwnChecksTest extends OnASharedServer {
         DROP SCHEMA IF EXISTS dba CASCADE; CREATE SCHEMA dba CREATE TABLE chore (sql text);
         CREATE FUNCTION dba.tidy(sql text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; RETURN 1; END';
         CREATE FUNCTION dba.look(sql text) RETURNS int STABLE RETURN dba.tidy(sql);
-        CREATE VIEW dba.done AS SELECT dba.look(sql) FROM dba.chore;
+        CREATE VIEW dba.done AS SELECT 1 AS look;
         CREATE VIEW dba.report AS TABLE dba.done;
         GRANT USAGE ON SCHEMA dba TO PUBLIC; GRANT SELECT ON dba.report TO PUBLIC""");
     StoreSettings own = as(login, "acting");
@@ -138,6 +138,7 @@ class OwnChecksTest extends OnASharedServer {
     ADAPTER.claim(own, TestCluster.NEEDS);
     try (Store theirs = ADAPTER.open(own)) {
       ADAPTER.prepareCheck(own, report);
+      server.execute("CREATE OR REPLACE VIEW dba.done AS SELECT dba.look(sql) FROM dba.chore");
       server.column("INSERT INTO dba.chore VALUES (?) RETURNING 1", statement);
       try (Snapshot snapshot = theirs.snapshots().orElseThrow().open("primary").join()) {
         assertThatThrownBy(snapshot.check(report)::join)
@@ -205,9 +206,13 @@ class OwnChecksTest extends OnASharedServer {
             + " EXECUTE 'SELECT pg_create_physical_' || 'replication_slot(''quiet'')'; EXCEPTION WHEN OTHERS THEN"
       })
   void aCheckThatHidesItsActFromOtherRolesDoesNotActEither(String body) throws Exception {
+    server.execute("CREATE OR REPLACE FUNCTION quietly() RETURNS void BEGIN ATOMIC END");
+    ADAPTER.prepareCheck(settings, query("select quietly()"));
     function("quietly", body);
 
-    assertThat(rows("primary", "select quietly()").rows()).hasSize(1);
+    assertThat(rowsOfPrepared("primary", "select quietly()").rows()).hasSize(1);
+    assertThatThrownBy(() -> rows("primary", "select quietly()"))
+        .hasMessageContaining("through the function public.quietly");
     assertThat(server.column(SLOTS.replace("theirs", "quiet"))).as("the slots").isEmpty();
   }
 
@@ -243,7 +248,7 @@ class OwnChecksTest extends OnASharedServer {
         "QUERY SELECT 1 FROM only_mine | depend on who reads them",
         "QUERY SELECT 1 FROM information_schema.tables WHERE table_name = 'shut' | depend on who",
         "QUERY EXECUTE 'SELECT 1 WHERE has_table_privilege(''shut'', ''SELECT'')' | depend on who",
-        "QUERY SELECT 1 FROM pg_stat_activity WHERE state = 'active' | needs pg_monitor"
+        "QUERY SELECT 1 FROM pg_stat_activity WHERE state = 'active' | depend on who"
       })
   void aCheckWhoseFunctionWouldSeeFewerRowsThanItsLoginIsRefusedUntilThatIsADefiner(
       String returned, String cause) throws Exception {
@@ -269,9 +274,6 @@ class OwnChecksTest extends OnASharedServer {
         "QUERY SELECT 1 WHERE user = 'postgres'",
         "QUERY EXECUTE 'SELECT 1 WHERE current_' || 'user = ''postgres'''"
       })
-  @KnownIssue(
-      value = "a search of a function's text misses some ways to ask for the role",
-      failsWith = "rows that the check found.*Expecting actual not to be empty")
   void aCheckWhoseFunctionAsksForTheRoleInOtherWordsIsRefusedOrSeesItsLoginsRows(String returned)
       throws Exception {
     server.execute(
@@ -292,11 +294,52 @@ class OwnChecksTest extends OnASharedServer {
     }
   }
 
-  @Test
-  void aChecksFunctionMayMentionRolesInCommentsAndMessages() throws Exception {
-    function("chatty", "/* no current_user here */ RAISE DEBUG 'see information_schema';");
+  /** A query plan shows none of the first five. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "select from (values (user), ('a')) as names (name) where name = 'postgres'",
+        "select from account limit (current_role = 'postgres')::int",
+        "select from account where is_admin()",
+        "select from account where mislabelled()",
+        "select from account having judged(id)",
+        "select from account where asks()",
+        "select from account where id === id",
+        "select from account where getpgusername() = 'postgres'",
+        "select from account where row_security_active('account')",
+        "select from pg_class where pg_table_is_visible(oid)",
+        "select query_to_xml('select us' || 'er', true, true, '')",
+        "select from pg_stats"
+      })
+  void aCheckIsRefusedWhereverItsParsedFormCouldAskForTheRole(String text) throws Exception {
+    server.execute(
+        """
+        CREATE OR REPLACE FUNCTION is_admin(name name DEFAULT user) RETURNS bool SECURITY DEFINER
+          LANGUAGE sql AS $$ SELECT name = 'postgres' $$;
+        CREATE OR REPLACE FUNCTION mislabelled() RETURNS bool IMMUTABLE LANGUAGE plpgsql
+          AS $$ BEGIN RETURN user = 'postgres'; END $$;
+        CREATE OR REPLACE FUNCTION asks() RETURNS bool RETURN user = 'postgres';
+        CREATE OR REPLACE FUNCTION judge(bool, bigint) RETURNS bool RETURN asks();
+        CREATE OR REPLACE AGGREGATE judged(bigint) (SFUNC = judge, STYPE = bool);
+        CREATE OR REPLACE FUNCTION alike(bigint, bigint) RETURNS bool RETURN asks();
+        DROP OPERATOR IF EXISTS === (bigint, bigint);
+        CREATE OPERATOR === (FUNCTION = alike, LEFTARG = bigint, RIGHTARG = bigint)""");
 
-    assertThat(rows("primary", "select chatty()").rows()).hasSize(1);
+    assertThatThrownBy(() -> ADAPTER.prepareCheck(settings, query(text)))
+        .hasMessageContaining("depend on who reads them");
+  }
+
+  @Test
+  void aCheckMayCallParsedFunctionsAndThoseOfTheServerThatWorkOnValues() throws Exception {
+    server.execute("CREATE FUNCTION doubled(n bigint) RETURNS bigint RETURN 2 * n");
+    String text =
+        """
+        select doubled(id), format('%s', id), to_char(now() - '1 day'::interval, 'J'), to_char(7, '9'),
+          to_jsonb(account), 'a' || id, current_date, session_user, pg_is_in_recovery(),
+          sum(balance) over (), pg_relation_size('account')
+        from account where id = 7 and random() < 2""";
+
+    assertThat(rows("primary", text).rows().get(0)).startsWith("14", "7");
   }
 
   @Test

@@ -30,6 +30,7 @@ record CheckFunction(SchemaNames layout) {
   private static final String BODY =
       """
       DECLARE c refcursor; r record; names text[]; BEGIN
+        IF most < 0 THEN EXECUTE query; RETURN; END IF;
         OPEN c NO SCROLL FOR EXECUTE query;
         IF most IS NULL THEN RETURN; END IF;
         FETCH RELATIVE 0 FROM c INTO r;
@@ -75,6 +76,11 @@ record CheckFunction(SchemaNames layout) {
   /** Opens a cursor on a query, and reads nothing from it. */
   void open(Connection connection, String query) throws SQLException {
     Sql.text(connection, "SELECT " + name() + "(?, NULL)", query);
+  }
+
+  /** Runs a statement of Ledgerwatch's own that gives no rows. */
+  void execute(Connection connection, String statement) throws SQLException {
+    Sql.text(connection, "SELECT " + name() + "(?, -1)", statement);
   }
 
   /**

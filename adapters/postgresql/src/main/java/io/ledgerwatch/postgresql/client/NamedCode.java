@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -24,7 +23,7 @@ record NamedCode(Set<String> words, Set<String> called) {
   private static final String ALL =
       """
       SELECT oid, pronamespace::regnamespace::text, proname, true
-        FROM pg_proc WHERE oid >= 16384 AND (? OR NOT prosecdef)
+        FROM pg_proc WHERE oid >= 16384
       UNION ALL SELECT oid, relnamespace::regnamespace::text, relname, false
         FROM pg_class WHERE oid >= 16384 AND relkind = 'v'""";
 
@@ -32,50 +31,18 @@ record NamedCode(Set<String> words, Set<String> called) {
   private static final String BODY =
       "SELECT concat_ws(' ', prosrc, proconfig, pg_get_function_sqlbody(oid)) FROM pg_proc WHERE oid = ?::oid";
 
-  private static final Pattern COMMENT_OR_TEXT =
-      Pattern.compile("--.*|(?s:/\\*.*?\\*/)|(?<text>'[^']*+')");
-
-  /** Code with one of these words may run any text that it holds. */
-  private static final Pattern RUNS_TEXT =
-      Pattern.compile("(?i)\\b(?:execute\\b|crosstab|query_to_xml)");
-
   private record Code(long oid, String schema, String name, boolean isFunction) {}
 
   static NamedCode of(Connection connection, String searchPath, String sql) throws SQLException {
-    return follow(connection, searchPath, sql, true, body -> body);
-  }
-
-  /**
-   * Only what may run with its caller's rights. That leaves out {@code SECURITY DEFINER} functions,
-   * comments, and text that is not executed, such as a command in a message.
-   */
-  static NamedCode withCallersRights(Connection connection, String searchPath, String sql)
-      throws SQLException {
-    return follow(connection, searchPath, sql, false, NamedCode::statements);
-  }
-
-  private static String statements(String body) {
-    String kept = RUNS_TEXT.matcher(body).find() ? " ${text} " : " ";
-    return COMMENT_OR_TEXT.matcher(body).replaceAll(kept);
-  }
-
-  private static NamedCode follow(
-      Connection connection,
-      String searchPath,
-      String sql,
-      boolean intoDefiners,
-      UnaryOperator<String> part)
-      throws SQLException {
     NamedCode named = new NamedCode(new HashSet<>(), new HashSet<>());
-    named.read(searchPath + " ; " + part.apply(sql));
+    named.read(searchPath + " ; " + sql);
     Set<Code> unread =
         new HashSet<>(
             Sql.list(
                 connection,
                 row ->
                     new Code(row.getLong(1), row.getString(2), row.getString(3), row.getBoolean(4)),
-                ALL,
-                intoDefiners));
+                ALL));
     while (true) {
       List<Code> reached = unread.stream().filter(named::reaches).toList();
       if (reached.isEmpty()) {
@@ -84,7 +51,6 @@ record NamedCode(Set<String> words, Set<String> called) {
       for (Code code : reached) {
         unread.remove(code);
         Sql.text(connection, code.isFunction ? BODY : "SELECT pg_get_viewdef(?::oid)", code.oid)
-            .map(part)
             .ifPresent(named::read);
       }
     }

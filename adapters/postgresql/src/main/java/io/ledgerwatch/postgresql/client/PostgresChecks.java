@@ -59,6 +59,8 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
       function().make(connection);
       Sql.execute(connection, "SAVEPOINT untried; SET LOCAL transaction_read_only = on");
       tryOut(connection, query.text());
+      Sql.execute(connection, "ROLLBACK TO untried");
+      new RoleDependence(layout).requireNone(connection, query.text());
       Sql.execute(connection, "ROLLBACK TO untried; COMMIT");
     } catch (SQLException e) {
       if (PostgresSetup.DENIED.equals(e.getSQLState())) {
@@ -76,29 +78,22 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
   private void tryOut(Connection connection, String text) throws SQLException {
     set(connection, PostgresServer.SLOW);
     // To open a cursor on EXPLAIN only parses the check, so every error here is a mistake in it.
-    String explain = "EXPLAIN (VERBOSE) " + text;
-    function().open(connection, explain);
-    Predicate<String> ofAValue = state -> state.startsWith(DATA_EXCEPTION);
-    attempt(connection, text, 0, ofAValue);
-    String plan = attempt(connection, explain, Integer.MAX_VALUE, ofAValue).toString();
-    new RoleDependence(layout).requireNone(connection, text, plan);
+    function().open(connection, "EXPLAIN (VERBOSE) " + text);
+    attempt(connection, text, 0, state -> state.startsWith(DATA_EXCEPTION));
     set(connection, Duration.ofSeconds(1));
     attempt(connection, text, CheckRows.MAX_ROWS + 1, state -> !state.equals(PostgresSetup.DENIED));
   }
 
-  /** Gives nothing after an error that is excused. */
-  private List<List<@Nullable String>> attempt(
-      Connection connection, String text, int mostRows, Predicate<String> excused)
+  private void attempt(Connection connection, String text, int mostRows, Predicate<String> excused)
       throws SQLException {
     Sql.execute(connection, "SAVEPOINT attempt");
     try {
-      return function().call(connection, text, mostRows);
+      function().call(connection, text, mostRows);
     } catch (SQLException e) {
       if (!excused.test(String.valueOf(e.getSQLState()))) {
         throw e;
       }
       Sql.execute(connection, "ROLLBACK TO attempt");
-      return List.of();
     }
   }
 
