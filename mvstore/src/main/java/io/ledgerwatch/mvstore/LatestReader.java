@@ -61,7 +61,7 @@ final class LatestReader {
   private Latest decode(String node, In reply) {
     Latest latest =
         new Latest(
-            node, reply.unsigned(), reply.unsigned(), Packed.values(reply), Columns.longs(reply));
+            node, reply.unsigned(), reply.unsigned(), Columns.values(reply), Columns.longs(reply));
     lastStamp = latest.stamp;
     return latest;
   }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.mvstore;
 
+import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
@@ -59,7 +60,7 @@ final class Paging {
   private CompletableFuture<Void> takeRows(Routes.Part part, In reply, Consumer<Rows> pages) {
     long nextKey = reply.unsigned();
     CompletableFuture<In> next = nextKey < part.range().to() ? askRows(part, nextKey) : null;
-    pages.accept(Packed.rows(reply));
+    pages.accept(ScanPage.read(reply));
     return next == null
         ? CompletableFuture.completedFuture(null)
         : next.thenCompose(more -> takeRows(part, more, pages));
@@ -73,7 +74,7 @@ final class Paging {
     boolean hasMore = reply.flag();
     Out rest = request(part.range()).flag(false).unsigned(reply.unsigned()).signed(reply.signed());
     CompletableFuture<In> next = hasMore ? askChanges(part, rest) : null;
-    Changes page = Packed.changes(reply);
+    Changes page = Columns.changes(reply);
     if (page.size() > 0) {
       synchronized (this) {
         pages.accept(page);

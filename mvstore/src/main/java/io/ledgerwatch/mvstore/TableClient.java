@@ -1,5 +1,6 @@
 package io.ledgerwatch.mvstore;
 
+import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
@@ -140,7 +141,7 @@ public final class TableClient implements RowHistory, AutoCloseable {
                               new Rows(
                                   reply.unsigned(),
                                   split.keysOfNode().get(shard),
-                                  Packed.values(reply)));
+                                  Columns.values(reply)));
           return ask(split, version, send, new Rows(version, 0))
               .thenApply(replies -> rows(version, split.nodeOfKey(), replies));
         });
@@ -239,7 +240,7 @@ public final class TableClient implements RowHistory, AutoCloseable {
         replies.add(CompletableFuture.completedFuture(none));
       } else {
         Out body = new Out(7 * keys.size() + 32).unsigned(version);
-        Packed.writeKeys(body, keys);
+        Columns.write(body, keys);
         replies.add(send.apply(replies.size(), body));
       }
     }

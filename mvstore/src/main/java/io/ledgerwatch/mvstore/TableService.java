@@ -63,7 +63,7 @@ final class TableService {
   void start() {
     serve(TableCalls.NEWEST, (version, request) -> newest());
     serve(TableCalls.STATE, (version, request) -> state());
-    serve(TableCalls.LATEST, (version, request) -> latest(version, Packed.keys(request)));
+    serve(TableCalls.LATEST, (version, request) -> latest(version, Columns.longs(request)));
     serve(TableCalls.READ, this::versionAt, this::read);
     serve(TableCalls.SCAN, this::versionAt, this::scan);
     serve(TableCalls.SUM, this::versionAt, this::sum);
@@ -190,15 +190,15 @@ final class TableService {
     // Writes are checked by their stamps, so a wrong read gets one that is always refused.
     Out out = new Out(16 * keys.size() + 32).unsigned(shown.equals(rows) ? version : 0);
     out.unsigned(owner.numbering().position(version));
-    Packed.write(out, shown.values());
+    Columns.write(out, shown.values());
     Columns.write(out, owner.numbering().positions(writtenAt));
     return out;
   }
 
   private Out read(long position, In request) {
-    Rows shown = owner.show(table.read(readable(position), Packed.keys(request)));
-    Out out = reply(Packed.room(shown.values())).unsigned(position);
-    Packed.write(out, shown.values());
+    Rows shown = owner.show(table.read(readable(position), Columns.longs(request)));
+    Out out = reply(Columns.room(shown.values())).unsigned(position);
+    Columns.write(out, shown.values());
     return out;
   }
 
@@ -207,7 +207,7 @@ final class TableService {
     Rows shown = owner.show(page.rows());
     shown = shown.equals(page.rows()) ? shown : present(shown);
     Out out = reply(shown.values().byteCount() + 2 * shown.size() + 128).unsigned(page.nextKey());
-    Packed.write(out, new Rows(position, shown.keys(), shown.values()));
+    ScanPage.write(out, new Rows(position, shown.keys(), shown.values()));
     return out;
   }
 
@@ -227,11 +227,11 @@ final class TableService {
     long through = readable(position);
     listing.clear();
     ChangesPage.Listed page = table.changes(range, from, through, listing);
-    int valueBytes = Packed.room(page.changes().before()) + Packed.room(page.changes().after());
+    int valueBytes = Columns.room(page.changes().before()) + Columns.room(page.changes().after());
     Out out = reply(valueBytes + 5 * page.changes().size());
     out.flag(page.next().after() < through);
     out.unsigned(page.next().after()).signed(page.next().fillKey());
-    Packed.write(out, owner.numbering().show(page.changes()));
+    Columns.write(out, owner.numbering().show(page.changes()));
     return out;
   }
 

@@ -21,6 +21,14 @@ public interface Network {
   /** Answers a method from now on. Until then its callers are told that it was not delivered. */
   void serve(Method method, Handler handler);
 
+  /**
+   * A new loop for work that never blocks and takes a few milliseconds at most. If the network has
+   * one thread, the loop runs on that, so no message has to wake a second thread.
+   */
+  default ThreadLoop loop(String name) {
+    return new ThreadLoop(name);
+  }
+
   /** Answers calls. To send a typed error, fail with {@link CallException#refusal}. */
   interface Handler {
     CompletableFuture<Out> handle(String caller, In body);

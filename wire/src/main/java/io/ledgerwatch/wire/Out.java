@@ -92,6 +92,22 @@ public final class Out {
     return bytes(Json.MAPPER.writeValueAsBytes(value));
   }
 
+  /**
+   * Adds bytes that the caller must fill in {@link #array}, and returns the offset of the first. A
+   * negative length takes back some that were not needed.
+   */
+  public int extend(int length) {
+    reserve(length);
+    size += length;
+    return size - length;
+  }
+
+  /** Empties it, and keeps its room. */
+  public Out clear() {
+    size = 0;
+    return this;
+  }
+
   private void reserve(int more) {
     if (size + more > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(size + more, bytes.length * 2));

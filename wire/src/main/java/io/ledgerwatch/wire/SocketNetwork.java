@@ -126,6 +126,11 @@ public final class SocketNetwork implements Network, AutoCloseable {
     }
   }
 
+  @Override
+  public ThreadLoop loop(String name) {
+    return settings.threads() == 1 ? new ThreadLoop(group.next()) : new ThreadLoop(name);
+  }
+
   /** Answers this method, and no other, to callers that know another secret than the run's. */
   public void serveVisitors(String secret, Method method, Handler handler) {
     waysIn.add(

@@ -1,18 +1,27 @@
 package io.ledgerwatch.wire;
 
 import java.time.Duration;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** A loop on a real thread. A task that throws goes to the uncaught exception handler. */
 public final class ThreadLoop implements Loop, AutoCloseable {
-  private final ScheduledThreadPoolExecutor executor;
+  private final ScheduledExecutorService executor;
+  private final boolean ownsThread;
+  private volatile boolean closed;
 
+  /** On a thread of its own. */
   public ThreadLoop(String name) {
-    executor =
-        new ScheduledThreadPoolExecutor(
-            1, Threads.daemons(name), new ThreadPoolExecutor.DiscardPolicy());
+    executor = new ScheduledThreadPoolExecutor(1, Threads.daemons(name));
+    ownsThread = true;
+  }
+
+  /** On a thread that has other work too, and outlives it. */
+  ThreadLoop(ScheduledExecutorService thread) {
+    executor = thread;
+    ownsThread = false;
   }
 
   @Override
@@ -27,17 +36,30 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   @Override
   public void schedule(Duration delay, Runnable task) {
-    executor.schedule(() -> run(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+    try {
+      if (delay.isZero() || delay.isNegative()) {
+        executor.execute(() -> run(task));
+      } else {
+        executor.schedule(() -> run(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+      }
+    } catch (RejectedExecutionException ended) {
+      closed = true;
+    }
   }
 
   @Override
   public void close() {
-    executor.shutdownNow();
+    closed = true;
+    if (ownsThread) {
+      executor.shutdownNow();
+    }
   }
 
-  private static void run(Runnable task) {
+  private void run(Runnable task) {
     try {
-      task.run();
+      if (!closed) {
+        task.run();
+      }
     } catch (RuntimeException | Error failure) {
       Threads.crash(failure);
     }

@@ -4,7 +4,6 @@ import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Commits.Status;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.Values;
-import io.ledgerwatch.mvstore.Packed;
 import io.ledgerwatch.refstore.feed.Numbers;
 import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
@@ -49,20 +48,20 @@ public final class CommitCalls {
     int valueBytes = batch.expected().byteCount() + batch.values().byteCount();
     Out out = new Out(valueBytes + 16 * batch.keys().size() + 64);
     Columns.write(out, batch.ends());
-    Packed.writeKeys(out, batch.keys());
+    Columns.write(out, batch.keys());
     Columns.write(out, batch.stamps());
-    Packed.write(out, expectedByLeader(batch));
-    Packed.write(out, batch.values());
+    Columns.write(out, expectedByLeader(batch));
+    Columns.write(out, batch.values());
     return out;
   }
 
   public static Transactions transactions(In in) {
     return new Transactions(
         Columns.longs(in),
-        Packed.keys(in),
         Columns.longs(in),
-        Packed.values(in),
-        Packed.values(in));
+        Columns.longs(in),
+        Columns.values(in),
+        Columns.values(in));
   }
 
   /**

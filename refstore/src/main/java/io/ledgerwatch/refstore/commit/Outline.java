@@ -1,8 +1,8 @@
 package io.ledgerwatch.refstore.commit;
 
+import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.mvstore.Packed;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.util.HashMap;
@@ -29,14 +29,14 @@ record Outline(int group, List<Grant> logged, Longs ends, Longs keys, Longs stam
   }
 
   static Outline read(In in) {
-    return new Outline(in.count(), Grant.read(in), readEnds(in), Packed.keys(in), readStamps(in));
+    return new Outline(in.count(), Grant.read(in), readEnds(in), Columns.longs(in), readStamps(in));
   }
 
   Out encode() {
     Out out = new Out(9 * keys.size() + 512).unsigned(group);
     Grant.write(out, logged);
     writeEnds(out);
-    Packed.writeKeys(out, keys);
+    Columns.write(out, keys);
     writeStamps(out);
     return out;
   }

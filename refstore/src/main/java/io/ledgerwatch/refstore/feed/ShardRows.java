@@ -1,8 +1,8 @@
 package io.ledgerwatch.refstore.feed;
 
+import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Values;
-import io.ledgerwatch.mvstore.Packed;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.util.List;
@@ -68,7 +68,7 @@ public record ShardRows(Longs places, Longs keys, Values values) {
   }
 
   static ShardRows read(In in) {
-    Longs keys = Packed.keys(in);
+    Longs keys = Columns.longs(in);
     Longs places = new Longs(keys.size());
     long transaction = 0;
     for (int i = 0; i < keys.size(); i++) {
@@ -77,12 +77,12 @@ public record ShardRows(Longs places, Longs keys, Values values) {
       transaction += code >>> FOLLOWING_BITS;
       places.add(transaction << Integer.SIZE | (following == MANY_FOLLOW ? in.count() : following));
     }
-    return new ShardRows(places, keys, Packed.values(in));
+    return new ShardRows(places, keys, Columns.values(in));
   }
 
   Out encode() {
     Out out = new Out(values.byteCount() + 8 * size() + 64);
-    Packed.writeKeys(out, keys);
+    Columns.write(out, keys);
     long previous = 0;
     for (int i = 0; i < size(); i++) {
       out.unsigned(
@@ -92,7 +92,7 @@ public record ShardRows(Longs places, Longs keys, Values values) {
       }
       previous = transaction(i);
     }
-    Packed.write(out, values);
+    Columns.write(out, values);
     return out;
   }
 

@@ -5,7 +5,6 @@ import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.mvstore.Packed;
 import io.ledgerwatch.refstore.commit.CommitClient;
 import io.ledgerwatch.refstore.commit.Router;
 import io.ledgerwatch.wire.Columns;
@@ -42,13 +41,13 @@ public final class GatewayClient {
       column.add(key);
     }
     Out body = new Out(8 * keys.length + 16);
-    Packed.writeKeys(body, column);
+    Columns.write(body, column);
     return router
         .call(LATEST, body)
         .thenApply(
             in ->
                 new LatestRows(
-                    Packed.values(in),
+                    Columns.values(in),
                     Columns.longs(in),
                     Columns.longs(in),
                     Columns.longs(in),

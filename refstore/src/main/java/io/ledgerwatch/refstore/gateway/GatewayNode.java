@@ -5,7 +5,6 @@ import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.mvstore.Packed;
 import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.commit.CommitCalls;
 import io.ledgerwatch.wire.Columns;
@@ -45,7 +44,7 @@ public final class GatewayNode implements AutoCloseable {
         GatewayClient.LATEST,
         (caller, body) -> {
           int bytes = body.remaining();
-          return reads.add(Packed.keys(body), bytes);
+          return reads.add(Columns.longs(body), bytes);
         });
   }
 
@@ -108,7 +107,7 @@ public final class GatewayNode implements AutoCloseable {
         part.readAt().add(all.readAt().get(at));
       }
       Out reply = new Out(part.values().byteCount() + 10 * keys.size() + 32);
-      Packed.write(reply, part.values());
+      Columns.write(reply, part.values());
       Columns.write(reply, part.stamps());
       Columns.write(reply, part.writtenAt());
       Columns.write(reply, part.sources());
