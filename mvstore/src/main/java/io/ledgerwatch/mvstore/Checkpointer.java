@@ -48,8 +48,19 @@ final class Checkpointer implements AutoCloseable {
     finishedAt = pinsDueAt - MOST_GAP_NANOS;
   }
 
-  /** Fills the table and the pins from disk, and tells whether the table is sound. */
-  boolean load(Consumer<String> notes) {
+  /**
+   * Fills the table and the pins from disk, before the loop has any use for them. Then it tells, on
+   * the loop, whether the table is sound.
+   */
+  void load(Consumer<String> notes, Consumer<Boolean> then) {
+    disk.execute(
+        () -> {
+          boolean sound = read(notes);
+          loop.execute(() -> then.accept(sound));
+        });
+  }
+
+  private boolean read(Consumer<String> notes) {
     files.readPins(orders -> pins.take(orders, loop.nanoTime()));
     boolean whole =
         files.readCheckpoint(

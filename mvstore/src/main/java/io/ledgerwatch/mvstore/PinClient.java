@@ -28,12 +28,13 @@ final class PinClient implements Pins, AutoCloseable {
   private static final int MAX_OWED = 1024;
 
   private final Network network;
-  private final ThreadLoop loop = new ThreadLoop("pins");
+  private final ThreadLoop loop;
   private final List<Peer> peers;
   private boolean orderedOfLate;
 
   PinClient(Network network, List<String> nodes) {
     this.network = network;
+    loop = network.loop("pins");
     this.peers = nodes.stream().map(Peer::new).toList();
     loop.every(BETWEEN_HINTS, this::renewHints);
   }

@@ -1,6 +1,5 @@
 package io.ledgerwatch.mvstore;
 
-import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
@@ -12,6 +11,7 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.mvstore.LatestReader.Latest;
+import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;

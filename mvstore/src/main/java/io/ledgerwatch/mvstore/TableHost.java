@@ -29,7 +29,7 @@ public final class TableHost implements AutoCloseable {
   private final Network network;
   private final long budgetBytes;
   private final Owner owner;
-  private final ThreadLoop loop = new ThreadLoop("table");
+  private final ThreadLoop loop;
   private final Table table = new Table();
   private final PinBook pins = new PinBook();
   private final TableService service;
@@ -88,15 +88,17 @@ public final class TableHost implements AutoCloseable {
     this.network = network;
     this.budgetBytes = budgetBytes;
     this.owner = owner;
+    loop = network.loop("table");
     service = new TableService(network, loop, table, owner);
     checkpointer = new Checkpointer(new TableFiles(dataDir), loop, table, pins, this::image);
   }
 
   /** Loads what the disk holds, starts to serve, and then runs a task on the loop. */
   public void start(Runnable loaded) {
-    loop.execute(
-        () -> {
-          sound = checkpointer.load(owner::recall);
+    checkpointer.load(
+        owner::recall,
+        loadedSound -> {
+          sound = loadedSound;
           service.start();
           service.serve(TableCalls.IMAGE, (none, request) -> lend(request.unsigned()));
           network.serve(

@@ -4,12 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Keys;
-import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.api.Values;
-import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class ScanPageTest {

@@ -180,7 +180,7 @@ public final class Columns {
       at += width;
       widths = widths << 4 | width;
     }
-    Out.LONGS.set(bytes, start, widths << 4 * (GROUP - (to - from)));
+    Out.LONGS.set(bytes, start, widths << (4 * (GROUP - (to - from))));
     out.extend(at - start - room);
   }
 
@@ -209,7 +209,8 @@ public final class Columns {
       out.extend(-size - 1);
       at = out.flag(true).extend(size * Integer.BYTES);
       for (int i = 0; i < size; i++) {
-        INTS.set(out.array(), at + i * Integer.BYTES, column.isAbsent(i) ? 0 : column.length(i) + 1);
+        INTS.set(
+            out.array(), at + i * Integer.BYTES, column.isAbsent(i) ? 0 : column.length(i) + 1);
       }
     }
   }

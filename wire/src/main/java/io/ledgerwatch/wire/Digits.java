@@ -40,7 +40,9 @@ public final class Digits {
     int entry = column.extend(1, length);
     column.ends()[entry] = start + length;
     int done = 0;
-    for (; done < length && from + done + BLOCK_CHARACTERS <= blocks * BLOCK_CHARACTERS; done += 8) {
+    for (;
+        done < length && from + done + BLOCK_CHARACTERS <= blocks * BLOCK_CHARACTERS;
+        done += 8) {
       Out.LONGS.set(column.array(), start + done, eightFrom(from + done));
     }
     for (; done < length; done++) {
@@ -97,16 +99,17 @@ public final class Digits {
   /** Eight characters from any place that has sixteen packed ones from it on. */
   private long eightFrom(int character) {
     int shift = (character & 7) * Byte.SIZE;
-    return widen(half(character >>> 3) >>> shift | half((character >>> 3) + 1) << 1 << (63 - shift));
+    return widen(
+        half(character >>> 3) >>> shift | half((character >>> 3) + 1) << 1 << (63 - shift));
   }
 
   private long half(int number) {
-    return word(bytes, offset + (number >>> 1) * Long.BYTES) >>> (number & 1) * 4 & NIBBLES;
+    return word(bytes, offset + (number >>> 1) * Long.BYTES) >>> ((number & 1) * 4) & NIBBLES;
   }
 
   private byte character(int at) {
     return at < blocks * BLOCK_CHARACTERS
-        ? (byte) (widen(half(at >>> 3)) >>> (at & 7) * Byte.SIZE)
+        ? (byte) (widen(half(at >>> 3)) >>> ((at & 7) * Byte.SIZE))
         : bytes[offset + at - blocks * Long.BYTES];
   }
 

@@ -1,13 +1,12 @@
 package io.ledgerwatch.wire;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.ledgerwatch.api.Changes;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Longs;
-import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Values;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -58,7 +57,8 @@ class ColumnsTest {
       for (int left = random.nextInt(60); left > 0; left--) {
         byte[] text = new byte[random.nextInt(random.nextInt(100) == 0 ? 600 : 20)];
         for (int i = 0; i < text.length; i++) {
-          text[i] = (byte) (random.nextInt(500) == 0 ? 'x' : "0123456789 ".charAt(random.nextInt(11)));
+          text[i] =
+              (byte) (random.nextInt(500) == 0 ? 'x' : "0123456789 ".charAt(random.nextInt(11)));
         }
         column.add(random.nextInt(8) == 0 ? null : text);
       }

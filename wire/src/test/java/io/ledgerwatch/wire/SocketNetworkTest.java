@@ -303,6 +303,24 @@ class SocketNetworkTest {
     assertThat(hello(a, PATIENT).join().text()).isEqualTo("hello");
   }
 
+  @Test
+  void aLoopSharesTheOnlyNetworkThreadAndClosingItLeavesTheNetworkUp() {
+    SocketNetwork b = node("b", "secret", null, Gate.OPEN);
+    SocketNetwork a = node("a", "secret", null, Gate.OPEN);
+    ThreadLoop loop = b.loop("work");
+    Thread ofLoop = CompletableFuture.supplyAsync(Thread::currentThread, loop).join();
+    AtomicBoolean ranAfterClosing = new AtomicBoolean();
+    b.serve(
+        HELD,
+        (caller, body) -> completedFuture(new Out().flag(Thread.currentThread().equals(ofLoop))));
+
+    loop.close();
+    loop.execute(() -> ranAfterClosing.set(true));
+
+    assertThat(a.call("b", HELD, new Out(), PATIENT).join().flag()).isTrue();
+    assertThat(ranAfterClosing).isFalse();
+  }
+
   /** Far more than the limit and the sockets' own buffers take. */
   private static List<CompletableFuture<In>> flood(
       Network from, String peer, Method method, Out body) {

@@ -65,7 +65,7 @@ public final class NodeMain {
     loop.every(Duration.ofSeconds(1), () -> haltWithout(launcher));
 
     RunConnection connection =
-        new RunConnection(folder, wiring, name, wiring.networkThreads(), cuts);
+        new RunConnection(folder, wiring, name, networkThreads(role, wiring), cuts);
     Optional<Identity> fleetRun =
         Files.exists(folder.secret()) ? Optional.empty() : Identity.read(folder);
     fleetRun.ifPresent(
@@ -104,6 +104,14 @@ public final class NodeMain {
       case FOLLOWER ->
           FollowerNode.start(partitioned.apply(connection.openAdapter()), network, data);
       case MEMBER -> throw new IllegalArgumentException("a member is its store's own program");
+    };
+  }
+
+  /** A node whose work is all on one loop is quickest with that loop on its only network thread. */
+  private static int networkThreads(Node.Role role, Wiring wiring) {
+    return switch (role) {
+      case STORAGE, READER, FOLLOWER -> 1;
+      default -> wiring.networkThreads();
     };
   }
 

@@ -1,8 +1,8 @@
 package io.ledgerwatch.refstore.feed;
 
-import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Values;
+import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.util.List;

@@ -23,12 +23,13 @@ public final class GatewayNode implements AutoCloseable {
   /** Intervals grow with the fleet, so that no node gets more calls a second than this. */
   private static final int CALLS_PER_SECOND = 1000;
 
-  private final ThreadLoop loop = new ThreadLoop("gateway");
+  private final ThreadLoop loop;
   private final Store store;
 
   /** Starts a gateway in front of a store, which it closes when it is closed. */
   public GatewayNode(RefStoreLayout layout, Network network, Store store) {
     this.store = store;
+    loop = network.loop("gateway");
     Merger<Transactions> commits = new Merger<>(loop, interval(layout.gateways()), this::commit);
     Merger<Longs> reads =
         new Merger<>(loop, interval(Math.max(layout.gateways(), layout.shards())), this::read);
