@@ -7,3 +7,4 @@
 - **Test.** `GtidOrderTest.blocksAreReadOnlyUpToWhereASecondMemberWritesBesideTheFirst`. Keeping to one member has only real runs: the switch failed before and passes now, also with a switch back, and with blocks of 1. With another client on a second member it is inconclusive, and says why.
 - **A second fix.** A binlog does not show the mode, so an auditor that first read such commits after a switch back took them for primaries in turn. The run now writes nothing in that mode, in place of keeping to one member. Polls come up to 200 ms late, so each heartbeat also asks for the mode just before it is sent. `MysqlGroupTest.aGroupWithGtidBlocksGetsNoHeartbeatWhileAllWrite` shows both. Ending the run at once was considered, but an adapter has no way to do that, and a switch back lets the run go on soundly.
 - **Cost.** One more query of a group's writable members with each poll, five times a second, and one with each heartbeat.
+- **The pause was then blamed on the store.** The adapter declined with `UNAVAILABLE`, which the harness cannot tell from a store that is down, so a 15 s pause became an outage of 15.1 s and could miss `max_outage`. The adapter now declines with `WITHHELD`. While the latest read has ended so, no worker or leader counts itself as waiting for the store, and the pause's reason is the adapter's own words. `OutageSimulationTest.timeInWhichTheAdapterAsksNothingIsNotTheStores` failed before.

@@ -20,7 +20,12 @@ public final class StoreException extends RuntimeException {
      * The store answered that it lacks the run's tables, as before a claim. To {@code clean} that
      * shows that no run holds the prefix. A run takes it for {@link #UNAVAILABLE}.
      */
-    NO_TABLES
+    NO_TABLES,
+    /**
+     * The adapter itself has stopped the run's writes, since it could not audit them now. Only
+     * {@link Store#readLatest} says so. That time is no outage of the store's.
+     */
+    WITHHELD
   }
 
   private final Kind kind;
@@ -36,6 +41,11 @@ public final class StoreException extends RuntimeException {
 
   public Kind kind() {
     return kind;
+  }
+
+  /** Whether a failed future's cause is of this kind. */
+  public static boolean is(Kind kind, @Nullable Throwable failure) {
+    return failure != null && of(failure).kind == kind;
   }
 
   /** The store exception behind a failed future; any other failure becomes "unavailable". */

@@ -88,7 +88,7 @@ final class TableCalls {
     return switch (kind) {
       case NOT_YET -> 1;
       case COLLECTED -> 2;
-      case UNAVAILABLE, NO_TABLES -> 3;
+      case UNAVAILABLE, NO_TABLES, WITHHELD -> 3;
     };
   }
 }

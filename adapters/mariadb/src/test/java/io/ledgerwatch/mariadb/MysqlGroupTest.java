@@ -9,6 +9,7 @@ import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.mariadb.cluster.TendedCluster;
 import io.ledgerwatch.mariadb.server.Product;
@@ -101,7 +102,8 @@ class MysqlGroupTest {
           .untilAsserted(
               () ->
                   assertThatThrownBy(store.readLatest(new long[] {marker})::join)
-                      .hasMessageContaining("group_replication_gtid_assignment_block_size = 1"));
+                      .hasMessageContaining("group_replication_gtid_assignment_block_size = 1")
+                      .matches(why -> StoreException.is(StoreException.Kind.WITHHELD, why)));
 
       Sql.execute(first, "SELECT group_replication_switch_to_single_primary_mode()");
       TendedCluster.await(

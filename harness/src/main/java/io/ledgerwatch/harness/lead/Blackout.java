@@ -54,6 +54,11 @@ final class Blackout {
     }
   }
 
+  /** The adapter has declined a try itself, so the store was not asked. */
+  void withheld() {
+    trying = false;
+  }
+
   void committed(long sentAt, long now) {
     tried(now);
     trying = false;

@@ -115,6 +115,10 @@ public final class Pacing {
           ReasonCode.HISTORY_BUDGET,
           "The store's budget for history is nearly used" + heldBy(audit) + pin.trouble());
     }
+    if (heartbeats.withheld().isPresent()) {
+      return new Reason(
+          ReasonCode.LOAD_LOST, "The adapter sends no writes: " + heartbeats.withheld().get());
+    }
     // Workers get no orders from a leader whose heartbeats are late, and run on under their lease.
     if (!heartbeats.reachesStore() && !workers.areCommitting()) {
       return new Reason(ReasonCode.STORE_UNAVAILABLE, "The store commits nothing." + pin.trouble());

@@ -186,6 +186,7 @@ final class Pipeline {
     loop.when(
         store.readLatest(keys),
         (read, failure) -> {
+          health.read(failure);
           if (failure == null && read.size() == keys.length) {
             health.storeAnswered();
             send(round, read, readAt);

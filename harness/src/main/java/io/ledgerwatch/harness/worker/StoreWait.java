@@ -16,6 +16,7 @@ final class StoreWait {
   private int ticksLeft = TICKS_AT_FIRST;
   private boolean inVain;
   private boolean waiting;
+  private boolean withheld;
   private long since;
   private long tickedAt;
 
@@ -30,6 +31,11 @@ final class StoreWait {
     ticksLeft = 0;
   }
 
+  /** Takes whether the adapter has declined the latest read itself, and so asks nothing. */
+  void withheld(boolean now) {
+    withheld = now;
+  }
+
   void committed() {
     ticksLeft = TICKS;
     inVain = false;
@@ -42,7 +48,7 @@ final class StoreWait {
    * @param asking whether a call has been under way since the last tick
    */
   boolean isTheStores(boolean asking, long now) {
-    if (!asking && !inVain) {
+    if (withheld || (!asking && !inVain)) {
       return false;
     }
     inVain = false;

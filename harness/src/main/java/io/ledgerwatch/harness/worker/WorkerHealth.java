@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.worker;
 
 import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Tenth;
 import io.ledgerwatch.harness.time.Effort;
@@ -11,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** What a worker node has seen that the lead auditor asks about. */
 final class WorkerHealth {
@@ -81,6 +83,11 @@ final class WorkerHealth {
 
   void refused() {
     wait.refused();
+  }
+
+  /** Takes the end of each read before a commit, with its failure if it had one. */
+  void read(@Nullable Throwable failure) {
+    wait.withheld(StoreException.is(StoreException.Kind.WITHHELD, failure));
   }
 
   /** Notes that this process runs. Call it often. */

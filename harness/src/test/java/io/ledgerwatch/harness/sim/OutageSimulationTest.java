@@ -4,6 +4,7 @@ import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Outage;
 import io.ledgerwatch.audit.Outage.Cause;
@@ -85,7 +86,14 @@ class OutageSimulationTest {
     Schedules.requireAllHold(6, seed -> new Out(seed, Trouble.WORKER_IS_CUT_OFF));
   }
 
+  @Test
+  void timeInWhichTheAdapterAsksNothingIsNotTheStores() {
+    Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.ADAPTER_HOLDS_BACK));
+  }
+
   private enum Trouble {
+    /** The store is never out, but its adapter declines to write. */
+    ADAPTER_HOLDS_BACK,
     /**
      * The store is never out, but the log nodes and one auditor are cut off from it and all else.
      */
@@ -156,7 +164,9 @@ class OutageSimulationTest {
             }
             out = true;
             String leader = leader().orElseThrow();
-            if (!trouble.hangs() && trouble != Trouble.LOAD_ENDS) {
+            if (!trouble.hangs()
+                && trouble != Trouble.LOAD_ENDS
+                && trouble != Trouble.ADAPTER_HOLDS_BACK) {
               after(6000, () -> strike(leader));
             }
             after(outMillis(), () -> out = false);
@@ -226,6 +236,10 @@ class OutageSimulationTest {
           if (!out) {
             return super.readLatest(keys);
           }
+          if (trouble == Trouble.ADAPTER_HOLDS_BACK) {
+            return CompletableFuture.failedFuture(
+                new StoreException(StoreException.Kind.WITHHELD, "it could not be audited"));
+          }
           CompletableFuture<LatestRows> failed = new CompletableFuture<>();
           after(
               trouble.hangs() ? 3000 : 0,
@@ -239,6 +253,11 @@ class OutageSimulationTest {
     public void judge(RunState report) {
       requirePass(report);
       List<Outage> outages = Outages.of(everSaved.get(everSaved.size() - 1).facts());
+      if (trouble == Trouble.ADAPTER_HOLDS_BACK) {
+        boolean allOurs = outages.stream().allMatch(one -> one.cause() == Cause.HARNESS);
+        require(allOurs && !outages.isEmpty(), Invariant.NO_FALSE_ALARM, "" + outages, report);
+        return;
+      }
       long stores =
           outages.stream()
               .filter(one -> one.cause() == Cause.STORE)

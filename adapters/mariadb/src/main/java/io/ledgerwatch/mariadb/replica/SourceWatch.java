@@ -92,7 +92,7 @@ public final class SourceWatch implements WriteTargets {
   }
 
   private static StoreException noCommonOrder() {
-    return new StoreException(StoreException.Kind.UNAVAILABLE, Doubt.UNORDERED.reason());
+    return new StoreException(StoreException.Kind.WITHHELD, Doubt.UNORDERED.reason());
   }
 
   private synchronized List<Integer> chosen() {
