@@ -4,6 +4,8 @@ import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.api.kit.SpelledTransfer;
+import io.ledgerwatch.api.kit.Spellings;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresSchema;
@@ -153,7 +155,10 @@ final class CommitRoute implements AutoCloseable {
         spelling ->
             commitSeats
                 .get(index)
-                .call(commits.size(), on -> transfer.send(on, spelling, layout, options, answers)));
+                .call(
+                    commits.size(),
+                    on ->
+                        new SpelledSender(transfer).send(on, spelling, layout, options, answers)));
     return answers.status(transfer.transaction()) == Commits.Status.COMMITTED ? 1 : 0;
   }
 

@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Runs shapes and upkeep jobs on the primary. {@link SpelledTransfer} sends the spellings. */
+/** Runs shapes and upkeep jobs on the primary. {@link SpelledSender} sends the spellings. */
 final class PostgresIngredients implements IngredientSupport {
   static IngredientSql sql(SchemaNames layout) {
     return new IngredientSql(

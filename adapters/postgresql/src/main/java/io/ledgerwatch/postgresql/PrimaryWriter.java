@@ -9,6 +9,7 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.api.kit.Spellings;
 import io.ledgerwatch.postgresql.CommitRoute.Via;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.PostgresOptions;

@@ -56,9 +56,11 @@ final class IngredientRunner implements AutoCloseable {
         store.adapter().ingredients().orElseThrow().open(store.settings());
     session = opened;
     for (Ingredient.Kind kind : List.of(Ingredient.Kind.SHAPE, Ingredient.Kind.SPELLING)) {
-      for (IngredientDefinition one : ofKind(kind)) {
+      for (Ingredient one : store.settings().ingredients()) {
         try {
-          opened.apply(one.ingredient());
+          if (one.kind() == kind) {
+            opened.apply(one);
+          }
         } catch (StoreException e) {
           throw new UsageException(
               "ingredients.use: \"%s\" has failed: %s".formatted(one.name(), e.getMessage()), e);

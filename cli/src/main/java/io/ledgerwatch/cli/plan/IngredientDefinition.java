@@ -5,6 +5,7 @@ import io.ledgerwatch.api.kit.Release;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
@@ -17,6 +18,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param group empty, or the name of settings from which a seed draws exactly one
  * @param rest between two runs of an upkeep job
  * @param ownCluster whether it leaves nothing behind, and so may run on a team's own cluster
+ * @param preparation what a spelling or a job has run once before the load, as a shape is
+ * @param neverWith the names of the ingredients that it does not go with
  * @param source its table in the file
  */
 public record IngredientDefinition(
@@ -27,6 +30,8 @@ public record IngredientDefinition(
     int weight,
     Duration rest,
     boolean ownCluster,
+    Optional<Ingredient> preparation,
+    List<String> neverWith,
     JsonNode source) {
   public static final Release ANY_RELEASE = new Release(0, 0, 0);
 
@@ -46,6 +51,8 @@ public record IngredientDefinition(
                 "least_release",
                 "needs",
                 "sql",
+                "prepare",
+                "never_with",
                 "group",
                 "weight",
                 "rest",
@@ -54,18 +61,22 @@ public record IngredientDefinition(
     Ingredient.Kind kind = table.choice("kind", List.of(Ingredient.Kind.values()), Spelling::word);
     List<String> sql = table.texts("sql");
     if (kind == Ingredient.Kind.SETTING) {
-      table.require("needs").forbid("a setting has no statements", "sql", "own_cluster");
+      table.require("needs").forbid("a setting has no statements", "sql", "prepare", "own_cluster");
     } else if (sql.isEmpty()) {
       throw table.error("sql", "is missing; give a list of statements");
     } else {
-      table.forbid("is for a setting", "group", "weight");
+      table.forbid("is for a setting", "group");
     }
     if (kind != Ingredient.Kind.UPKEEP) {
       table.forbid("is for an upkeep job", "rest");
     }
+    List<String> prepare = table.texts("prepare");
+    if (!prepare.isEmpty()) {
+      table.forbid("does not go with prepare, which leaves something behind", "own_cluster");
+    }
     Map<String, List<String>> needs = needs(table.table("needs"));
     if (kind == Ingredient.Kind.SPELLING) {
-      needs.put("load.style", List.of("relative"));
+      needs.putIfAbsent("load.style", List.of("relative"));
     }
     table.text("manual", "");
     return new IngredientDefinition(
@@ -77,6 +88,9 @@ public record IngredientDefinition(
         table.count("weight", 1, 1, 100),
         table.time("rest", Duration.ofSeconds(1), Duration.ofMillis(10)),
         table.flag("own_cluster", kind == Ingredient.Kind.SETTING),
+        Optional.of(new Ingredient(name, Ingredient.Kind.SHAPE, prepare))
+            .filter(any -> !prepare.isEmpty()),
+        table.texts("never_with"),
         ((ObjectNode) parent.value(name)).deepCopy());
   }
 

@@ -15,6 +15,15 @@ final class IngredientReader {
   private static final Map<String, Map<String, IngredientDefinition>> BUNDLED =
       new ConcurrentHashMap<>();
 
+  /** The folders that a store has beside its own. Of two definitions of a name, the last counts. */
+  private static final Map<String, List<String>> SHARED =
+      Map.of(
+          "postgresql", List.of("bank"),
+          "mysql", List.of("bank", "innodb"),
+          "mariadb", List.of("bank", "innodb"),
+          "etcd", List.of("bank"),
+          "mongodb", List.of("bank"));
+
   private IngredientReader() {}
 
   /** It comes before the other tables are read, as it adds the keys that the ingredients need. */
@@ -41,6 +50,12 @@ final class IngredientReader {
 
     for (IngredientDefinition one : use) {
       defined.put(one.name(), one);
+      for (IngredientDefinition other : use) {
+        if (one.neverWith().contains(other.name()) && !other.equals(one)) {
+          throw table.error(
+              "use", "\"%s\" does not go with \"%s\"".formatted(one.name(), other.name()));
+        }
+      }
       if (!one.ownCluster() && !root.table("store").texts("endpoints").isEmpty()) {
         throw table.error(
             "use",
@@ -58,8 +73,13 @@ final class IngredientReader {
         storeKind,
         kind -> {
           Map<String, IngredientDefinition> all = new TreeMap<>();
-          Stream.of(Ingredient.Kind.values())
-              .map(each -> "ingredients/%s/%s.toml".formatted(kind, Spelling.word(each)))
+          Stream.concat(SHARED.getOrDefault(kind, List.of()).stream(), Stream.of(kind))
+              .flatMap(
+                  folder ->
+                      Stream.of(Ingredient.Kind.values())
+                          .map(
+                              each ->
+                                  "ingredients/%s/%s.toml".formatted(folder, Spelling.word(each))))
               .filter(name -> PlanFile.class.getResource(name) != null)
               .forEach(name -> all.putAll(all(PlanFile.of(name, PlanFile.resource(name)).root())));
           return all;

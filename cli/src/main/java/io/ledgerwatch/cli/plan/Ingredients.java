@@ -4,6 +4,7 @@ import io.ledgerwatch.api.Ingredient;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -39,7 +40,7 @@ public record Ingredients(
   /** Those in use that the adapter has to run. */
   List<Ingredient> withStatements() {
     return use.stream()
-        .map(IngredientDefinition::ingredient)
+        .flatMap(one -> Stream.concat(one.preparation().stream(), Stream.of(one.ingredient())))
         .filter(one -> one.kind() != Ingredient.Kind.SETTING)
         .toList();
   }

@@ -8,6 +8,7 @@ import io.ledgerwatch.api.Style;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +16,28 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class IngredientsTest {
   private static final PlanFile POSTGRESQL = PlanFile.of("plan", "store.kind = 'postgresql'");
+
+  @Test
+  void whatAJobPreparesIsRunAsAShapeBeforeIt() {
+    String job = "define.ours={kind='upkeep', prepare=['first'], sql=['again']}";
+
+    assertThat(ours("use=['ours'], " + job).store().settings().ingredients())
+        .containsExactly(
+            new Ingredient("ours", Ingredient.Kind.SHAPE, List.of("first")),
+            new Ingredient("ours", Ingredient.Kind.UPKEEP, List.of("again")));
+  }
+
+  @Test
+  void twoIngredientsThatDoNotGoTogetherAreRefused() {
+    String shape = "define.ours={kind='shape', never_with=['vacuum'], sql=['x']}";
+
+    assertThatThrownBy(() -> ours("use=['vacuum', 'ours'], " + shape))
+        .hasMessageContaining("\"ours\" does not go with \"vacuum\"");
+  }
+
+  private static Plan ours(String keys) {
+    return PlanFile.of("plan", "store.kind='postgresql'\ningredients={" + keys + "}").plan();
+  }
 
   @Test
   void aPlanThatNamesNoneHasNone() {

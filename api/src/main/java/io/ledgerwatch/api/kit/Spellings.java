@@ -1,4 +1,4 @@
-package io.ledgerwatch.postgresql;
+package io.ledgerwatch.api.kit;
 
 import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.api.IngredientSupport.Count;
@@ -6,23 +6,29 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A run's spellings, among which transfers take turns. Any thread may call it. */
-final class Spellings {
+public final class Spellings {
   private final List<Ingredient> all;
   private final AtomicLong turn = new AtomicLong();
   private final Map<String, Count> counts = new ConcurrentHashMap<>();
 
-  Spellings(List<Ingredient> ingredients) {
+  public Spellings(List<Ingredient> ingredients) {
     all = ingredients.stream().filter(one -> one.kind() == Ingredient.Kind.SPELLING).toList();
   }
 
+  /** Empty if the run has no spelling, or if the transaction is no transfer. */
+  public Optional<SpelledTransfer> transferOf(Transactions batch, int transaction) {
+    return all.isEmpty() ? Optional.empty() : SpelledTransfer.of(batch, transaction);
+  }
+
   /** Empty if the run has no spelling, or if the batch holds anything but transfers. */
-  List<SpelledTransfer> transfersOf(Transactions batch) {
+  public List<SpelledTransfer> transfersOf(Transactions batch) {
     List<SpelledTransfer> transfers =
         IntStream.range(0, all.isEmpty() ? 0 : batch.size())
             .boxed()
@@ -32,7 +38,7 @@ final class Spellings {
   }
 
   /** Sends one transfer with the spelling whose turn it is, and counts how that has ended. */
-  void useNext(Function<Ingredient, Count> send) {
+  public void useNext(Function<Ingredient, Count> send) {
     Ingredient spelling = all.get(Math.floorMod(turn.getAndIncrement(), all.size()));
     try {
       counts.merge(spelling.name(), send.apply(spelling), Count::plus);
@@ -42,7 +48,7 @@ final class Spellings {
     }
   }
 
-  Map<String, Count> counts() {
+  public Map<String, Count> counts() {
     return Map.copyOf(counts);
   }
 }
