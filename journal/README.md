@@ -112,6 +112,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Holds](holds.md) | A fault lasts until the store reacts, and a campaign is a list of moves. | |
 | [Outages and trends](outages-and-trends.md) | A trickle dates an outage's end, and a trend ignores what is within a figure's resolution. | |
 | [Naming an unread commit](naming-an-unread-commit.md) | A commit that is lost before its WAL is read keeps its bounds; five ways to name it were weighed. | |
+| [Warm seeds](warm-seeds.md) | A campaign keeps its launchers and nodes from one run to the next, if each can show that the last run left nothing in it. | |
 | [Short runs, campaigns and `doctor`](short-runs.md) | Less hashing and compiling at the start, and runs that overlap; a quicker opening and shorter queues are not in the product. | |
 | [The waits of a short run](waits-of-a-short-run.md) | Nothing waits for commit nodes to close; what an idle harness does. | |
 | [Deeds](deeds.md) | What a launcher does to a node is recorded, and counts only by that record. | Made one record for each fault by [facts cost what changed](facts-cost-what-changed.md). |

@@ -13,10 +13,12 @@ import io.ledgerwatch.cli.command.RunCommand;
 import io.ledgerwatch.cli.command.StatusCommand;
 import io.ledgerwatch.cli.hunt.ShrinkCommand;
 import io.ledgerwatch.cli.hunt.TrendCommand;
+import io.ledgerwatch.cli.node.WarmLoop;
 import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.GivenPath;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.process.Parent;
+import io.ledgerwatch.cli.process.WarmJvms;
 import io.ledgerwatch.cli.trial.CampaignCommand;
 import io.ledgerwatch.cli.trial.CollectCommand;
 import io.ledgerwatch.cli.trial.DemoCommand;
@@ -74,10 +76,14 @@ public final class Main {
     int status = ExitStatus.INCONCLUSIVE;
     try {
       Parent.follow();
-      status = commandLine().execute(args);
+      status =
+          WarmLoop.isAskedFor()
+              ? WarmLoop.serve((arguments, parent) -> commandLine().execute(arguments))
+              : commandLine().execute(args);
     } catch (Throwable failure) {
       reportCrash(failure);
     } finally {
+      WarmJvms.OF_PROCESS.dismissAll();
       System.exit(status);
     }
   }

@@ -49,6 +49,14 @@ public final class KnownSecrets {
     files.add(file.toString());
   }
 
+  /**
+   * Stops reading the files, for a process that goes on to another run. What they held stays
+   * secret.
+   */
+  public synchronized void forgetFiles() {
+    files.clear();
+  }
+
   /** Takes in the files of a store's login. */
   public synchronized void watch(StoreSettings store) {
     Stream.of("password_file", "key_file", "cert_file", "token_file")

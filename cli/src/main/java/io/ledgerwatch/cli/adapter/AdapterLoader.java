@@ -15,10 +15,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
 /**
@@ -34,6 +36,9 @@ public final class AdapterLoader {
   /** Those on the program's own class path, which may use its network. */
   private static final List<StoreAdapter> BUILT_IN =
       load(StoreAdapter.class, AdapterLoader.class.getClassLoader());
+
+  /** By their jars. A new loader would load and compile all of an adapter's classes again. */
+  private static final Map<Path, ClassLoader> BUNDLED = new ConcurrentHashMap<>();
 
   private final ClassLoader planJars;
 
@@ -70,7 +75,10 @@ public final class AdapterLoader {
       String name = jar.getName().substring(0, jar.getName().length() - JAR.length());
       known.add(name);
       if (name.equals(kind)) {
-        found.addAll(load(StoreAdapter.class, isolated(List.of(jar.toPath()))));
+        found.addAll(
+            load(
+                StoreAdapter.class,
+                BUNDLED.computeIfAbsent(jar.toPath(), path -> isolated(List.of(path)))));
       }
     }
     for (StoreAdapter adapter : found) {

@@ -63,6 +63,11 @@ public record Equipment(Plan plan, Topology topology) {
             : program);
   }
 
+  /** Whether a node gets a disk or a clock of its own. */
+  public boolean isNeededBy(Node node) {
+    return exposed(node, Action.POWER_LOSS) || exposed(node, Action.CLOCK);
+  }
+
   private boolean exposed(Node node, Action action) {
     return plan.faults().stream()
         .filter(fault -> fault.effect().action() == action)

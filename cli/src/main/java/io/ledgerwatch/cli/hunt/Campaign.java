@@ -5,6 +5,7 @@ import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.process.WarmJvms;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.view.CampaignPage;
 import io.ledgerwatch.report.view.RunResult;
@@ -115,6 +116,7 @@ public final class Campaign {
 
   /** A signal ends the runs that are under way. What they have found by then still counts. */
   private void interrupted(CampaignFolder out) {
+    WarmJvms.OF_PROCESS.dismissAll();
     ProcessHandle.current().children().forEach(run -> run.onExit().join());
     synchronized (this) {
       try {

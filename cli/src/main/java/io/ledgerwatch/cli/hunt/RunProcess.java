@@ -6,17 +6,22 @@ import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.process.Jvm;
 import io.ledgerwatch.cli.process.Parent;
+import io.ledgerwatch.cli.process.Tether;
+import io.ledgerwatch.cli.process.WarmJvm;
+import io.ledgerwatch.cli.process.WarmJvms;
 import io.ledgerwatch.report.Report;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.commons.io.file.PathUtils;
 
 /**
@@ -41,31 +46,47 @@ public record RunProcess(Path parent, String name, Plan plan) {
     return parent.resolve(name + ".log");
   }
 
-  /** Runs, printing to its log, and gives the exit status. */
+  /** Runs in a launcher that may have run other plans, printing to its log. Gives the status. */
   public int execute() throws IOException, InterruptedException {
-    return execute(Redirect.to(log().toFile()));
+    Files.writeString(planFile(), plan.toToml());
+    Files.writeString(log(), "");
+    Tether.require();
+    WarmJvm launcher =
+        WarmJvms.OF_PROCESS.begin(
+            new WarmJvms.Use("launcher", MAIN_CLASS, flags(), arguments()), log());
+    try {
+      return await(launcher.process(), launcher.status());
+    } finally {
+      WarmJvms.OF_PROCESS.giveBack(launcher);
+    }
   }
 
-  public int execute(Redirect output) throws IOException, InterruptedException {
+  /** Runs in a new process that prints to this one's terminal, and gives the exit status. */
+  public int show() throws IOException, InterruptedException {
     Files.writeString(planFile(), plan.toToml());
-    List<String> command =
-        Jvm.command(
-            MAIN_CLASS,
-            List.of(
-                "-Xmx1g",
-                "-Xms16m",
-                "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "-XX:CICompilerCount=1",
-                "--enable-native-access=ALL-UNNAMED",
-                Parent.flag()));
-    command.addAll(List.of("run", "--out=" + folder(), "--", planFile().toString()));
-    Process process =
-        new ProcessBuilder(command)
-            .redirectInput(Redirect.INHERIT)
-            .redirectErrorStream(true)
-            .redirectOutput(output)
-            .start();
+    List<String> command = Jvm.command(MAIN_CLASS, flags());
+    command.addAll(arguments());
+    Process process = new ProcessBuilder(command).inheritIO().redirectErrorStream(true).start();
+    return await(process, process.onExit().thenApply(Process::exitValue));
+  }
+
+  private static List<String> flags() {
+    return List.of(
+        "-Xmx1g",
+        "-Xms16m",
+        "-XX:+UseSerialGC",
+        "-XX:TieredStopAtLevel=1",
+        "-XX:CICompilerCount=1",
+        "--enable-native-access=ALL-UNNAMED",
+        Parent.flag());
+  }
+
+  private List<String> arguments() {
+    return List.of("run", "--out=" + folder(), "--", planFile().toString());
+  }
+
+  private int await(Process process, CompletableFuture<Integer> status)
+      throws InterruptedException {
     Thread stopWithUs = new Thread(() -> stop(process));
     try {
       Runtime.getRuntime().addShutdownHook(stopWithUs);
@@ -76,9 +97,13 @@ public record RunProcess(Path parent, String name, Plan plan) {
               .plus(plan.harness().auditDelay())
               .plus(CheckQuery.timeFor(plan.checks()))
               .plus(waits());
-      process.waitFor(limit.toSeconds(), TimeUnit.SECONDS);
+      status.get(limit.toSeconds(), TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException hung) {
+      // It is stopped now, and its report says how far it came.
     } finally {
-      stop(process);
+      if (!status.isDone()) {
+        stop(process);
+      }
       try {
         Runtime.getRuntime().removeShutdownHook(stopWithUs);
       } catch (IllegalStateException shuttingDown) {
@@ -86,7 +111,7 @@ public record RunProcess(Path parent, String name, Plan plan) {
         new CountDownLatch(1).await();
       }
     }
-    return process.waitFor();
+    return status.join();
   }
 
   /** Its report, if it left one. */

@@ -17,6 +17,7 @@ import io.ledgerwatch.cli.node.RunConnection;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.RunMark;
 import io.ledgerwatch.cli.node.Secret;
+import io.ledgerwatch.cli.node.WarmLoop;
 import io.ledgerwatch.cli.node.Wiring;
 import io.ledgerwatch.cli.plan.Address;
 import io.ledgerwatch.cli.plan.Follower;
@@ -362,9 +363,25 @@ public final class Deployment implements AutoCloseable {
       NodeProcess.Program program =
           NodeProcess.Program.always(Jvm.node(folder, plan, node, learning));
       String address = site.address(node).toString();
-      processes.add(equipment.fit(folder, node, address, folder.data(node.name()), program));
+      NodeProcess process = equipment.fit(folder, node, address, folder.data(node.name()), program);
+      if (mayBeWarm(node)) {
+        process.beginWarm(Jvm.warmNode(folder, plan, node));
+      }
+      processes.add(process);
     }
     supervisor.start(processes);
+  }
+
+  /**
+   * A store under test starts cold, as do a user's own jars and programs, whose state is unknown.
+   */
+  private boolean mayBeWarm(Node node) {
+    return WarmLoop.isAskedFor()
+        && (node.role().harness() || node.role() == Role.FOLLOWER)
+        && learning.isEmpty()
+        && !equipment.isNeededBy(node)
+        && plan.store().jars().isEmpty()
+        && !Adapters.startsAProgram(plan.store());
   }
 
   RunStore store() {

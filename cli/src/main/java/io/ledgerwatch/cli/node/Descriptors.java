@@ -8,18 +8,26 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.apache.commons.io.IOUtils;
 
 /** Paths that lead to what this process has open, whatever becomes of its name. */
 public final class Descriptors {
-  /** Never closed: the number would be used again, and a late write would go to a stranger. */
+  /** Once one is closed its number is used again, and a late write would go to a stranger. */
   private static final Queue<FileChannel> HELD = new ConcurrentLinkedQueue<>();
 
   private Descriptors() {}
 
-  /** Opens a folder for the rest of this process's life. */
+  /** Opens a folder for the rest of this process's life, or of its job if it is a warm one. */
   static Path hold(Path folder) throws IOException {
     HELD.add(FileChannel.open(folder));
     return linkTo(folder);
+  }
+
+  /** Only for when no thread is left that could write through one of these paths. */
+  static void releaseAll() {
+    for (FileChannel held = HELD.poll(); held != null; held = HELD.poll()) {
+      IOUtils.closeQuietly(held);
+    }
   }
 
   /** Java does not tell the number of a descriptor. */

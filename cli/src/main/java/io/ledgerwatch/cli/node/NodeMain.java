@@ -11,10 +11,13 @@ import io.ledgerwatch.mvstore.FollowerNode;
 import io.ledgerwatch.mvstore.ReaderNode;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.ThreadLoop;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -33,6 +36,10 @@ public final class NodeMain {
 
   private final RunFolder folder;
   private final String name;
+
+  /** The latest first, which is the node itself. */
+  private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+
   private volatile boolean stopping;
 
   private NodeMain(RunFolder folder, String name) {
@@ -42,30 +49,47 @@ public final class NodeMain {
 
   public static void main(String[] args) throws Exception {
     Locale.setDefault(Locale.ROOT);
+    if (WarmLoop.isAskedFor()) {
+      System.exit(WarmLoop.serve(NodeMain::serveOneRun));
+    }
+    NodeMain node = started(args);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> node.stop(1)));
+    new CountDownLatch(1).await();
+  }
+
+  /** The launcher sends a line when the run is over. If it dies, its pipe closes instead. */
+  private static int serveOneRun(String[] args, BufferedReader launcher)
+      throws IOException, InterruptedException {
+    NodeMain node = started(args);
+    if (launcher.readLine() == null) {
+      node.haltWithout(Optional.empty());
+    }
+    node.stop(node.opened.size());
+    return 0;
+  }
+
+  private static NodeMain started(String[] args) throws IOException, InterruptedException {
     NodeMain node = new NodeMain(new RunFolder(Path.of(args[0])).held(), args[2]);
     Thread.setDefaultUncaughtExceptionHandler(node::crash);
-    AutoCloseable started;
     try {
-      started = node.start(Node.Role.valueOf(args[1]));
+      node.opened.push(node.start(Node.Role.valueOf(args[1])));
     } catch (UsageException refusal) {
       LOG.error("{} does not start: {}", args[2], refusal.getMessage());
       System.exit(REFUSED);
-      return;
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> node.stop(started)));
-    new CountDownLatch(1).await();
+    return node;
   }
 
   private AutoCloseable start(Node.Role role) throws IOException, InterruptedException {
     Wiring wiring = Wiring.read(folder);
     NetworkFaults cuts = new NetworkFaults(folder, name, wiring.addresses().keySet());
-    ThreadLoop loop = new ThreadLoop("launcher-watch");
+    ThreadLoop loop = own(new ThreadLoop("launcher-watch"));
     loop.every(Duration.ofMillis(50), cuts::refresh);
     Optional<Life> launcher = RunFolder.read(folder.running()).map(Long::valueOf).flatMap(Life::of);
     loop.every(Duration.ofSeconds(1), () -> haltWithout(launcher));
 
     RunConnection connection =
-        new RunConnection(folder, wiring, name, networkThreads(role, wiring), cuts);
+        own(new RunConnection(folder, wiring, name, networkThreads(role, wiring), cuts));
     Optional<Identity> fleetRun =
         Files.exists(folder.secret()) ? Optional.empty() : Identity.read(folder);
     fleetRun.ifPresent(
@@ -84,7 +108,7 @@ public final class NodeMain {
     UnaryOperator<Store> leased =
         store -> {
           if (role == Node.Role.WORKER && !wiring.settings().ingredients().isEmpty()) {
-            new ThreadLoop("spellings")
+            own(new ThreadLoop("spellings"))
                 .every(Duration.ofMillis(250), () -> SpellingCounts.write(folder, store));
           }
           return fleetRun.map(run -> leased(store, wiring, run)).orElse(store);
@@ -94,7 +118,7 @@ public final class NodeMain {
           HarnessNode.start(
               wiring.spec(),
               network,
-              connection.openHarnessStore(leased, partitioned, mark.isPresent()),
+              own(connection.openHarnessStore(leased, partitioned, mark.isPresent())),
               data,
               new TenthsFile(folder.tenths(name)),
               mark.map(RunMark::epochs).orElse(EpochRange.ALL));
@@ -102,7 +126,7 @@ public final class NodeMain {
           wiring.hostedStore().orElseThrow().start(network, data, folder.planted());
       case READER -> ReaderNode.start(connection.logOpener(mark.orElseThrow()), network, data);
       case FOLLOWER ->
-          FollowerNode.start(partitioned.apply(connection.openAdapter()), network, data);
+          FollowerNode.start(own(partitioned.apply(connection.openAdapter())), network, data);
       case MEMBER -> throw new IllegalArgumentException("a member is its store's own program");
     };
   }
@@ -138,10 +162,18 @@ public final class NodeMain {
     }
   }
 
-  private void stop(AutoCloseable node) {
+  private <T extends AutoCloseable> T own(T part) {
+    opened.push(part);
+    return part;
+  }
+
+  /** Closes the latest parts. A process that is ending need close only the node itself. */
+  private void stop(int parts) {
     stopping = true;
     try {
-      node.close();
+      for (int i = 0; i < parts; i++) {
+        opened.pop().close();
+      }
     } catch (Exception e) {
       LOG.warn("{} did not stop cleanly", name, e);
     }

@@ -99,7 +99,7 @@ public final class Meter {
     for (ProcessHandle handle : family) {
       long before = Objects.requireNonNullElse(ended.remove(handle), 0L);
       long millis = handle.info().totalCpuDuration().map(Duration::toMillis).orElse(0L);
-      reading.liveMillis.put(handle, Math.max(before, millis));
+      reading.liveMillis.put(handle, Math.max(before, millis - node.cpuMillisBefore(handle)));
       Path process = Path.of("/proc", Long.toString(handle.pid()));
       String status = read(process.resolve("status"));
       Matcher resident = RESIDENT_KB.matcher(status);

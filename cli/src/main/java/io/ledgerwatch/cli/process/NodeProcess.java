@@ -56,6 +56,11 @@ public final class NodeProcess {
   private volatile List<String> command;
   private @Nullable Process child;
   private @Nullable ProcessHandle handle;
+  private Optional<WarmJvms.Use> warmUse = Optional.empty();
+
+  /** The JVM of this life, if it is one that serves other runs too. */
+  private @Nullable WarmJvm warm;
+
   private volatile boolean damaged;
   private volatile boolean emptied;
 
@@ -100,6 +105,11 @@ public final class NodeProcess {
       String dataDir,
       List<String> command) {}
 
+  /** Lets its first life be a job of a warm JVM. Every later life is a process of its own. */
+  public synchronized void beginWarm(WarmJvms.Use use) {
+    warmUse = Optional.of(use);
+  }
+
   public Node node() {
     return node;
   }
@@ -122,6 +132,9 @@ public final class NodeProcess {
   }
 
   public synchronized boolean alive() {
+    if (warm != null) {
+      return warm.isBusy();
+    }
     return child != null ? child.isAlive() : handle != null && Reaper.runsIn(folder, handle);
   }
 
@@ -130,11 +143,19 @@ public final class NodeProcess {
       Files.createDirectories(folder.reach(dataDir));
       Files.deleteIfExists(folder.crash(node.name()));
       Path log = folder.log(node.name());
-      if (child == null && handle == null) {
+      boolean first = child == null && handle == null;
+      if (first) {
         RunFolder.replace(folder.reach(folder.spool(node.name())), Spool.of(log).link() + "\n");
       }
       Spool.settle(log);
       loggedBefore = log.toFile().length();
+      warm = null;
+      if (first && warmUse.isPresent()) {
+        warm = WarmJvms.OF_PROCESS.begin(warmUse.get(), Spool.of(log).link());
+        child = warm.process();
+        handle = child.toHandle();
+        return;
+      }
       // A node of our own must live to start a spare reaper, which also ends the run's faults.
       Tether tether = node.role() == Node.Role.MEMBER ? Tether.KILL : Tether.CONT;
       child =
@@ -167,14 +188,26 @@ public final class NodeProcess {
   /** Takes a process that an outside tool started as this node, unless the node is running. */
   synchronized void adopt(ProcessHandle started) {
     if (!alive()) {
+      warm = null;
       child = null;
       handle = started;
     }
   }
 
   /** Asks it to stop. */
-  void terminate() {
-    family().stream().findFirst().ifPresent(ProcessHandle::destroy);
+  synchronized void terminate() {
+    if (warm != null) {
+      warm.endJob();
+    } else {
+      family().stream().findFirst().ifPresent(ProcessHandle::destroy);
+    }
+  }
+
+  /** For when its last life is over. */
+  synchronized void giveBackJvm() {
+    if (warm != null) {
+      WarmJvms.OF_PROCESS.giveBack(warm);
+    }
   }
 
   /** Kills it as a crash would: no process of it gets to react to the death of another. */
@@ -216,7 +249,7 @@ public final class NodeProcess {
   /** A store's member may be many processes, as PostgreSQL is. Our own nodes are one each. */
   synchronized List<ProcessHandle> family() {
     seen.removeIf(process -> !process.isAlive());
-    if (handle != null && handle.isAlive()) {
+    if (handle != null && handle.isAlive() && (warm == null || warm.isBusy())) {
       seen.add(handle);
       if (node.role() == Node.Role.MEMBER) {
         Descendants.of(handle).forEach(seen::add);
@@ -303,7 +336,16 @@ public final class NodeProcess {
     return Optional.ofNullable(child).filter(process -> !process.isAlive()).map(Process::exitValue);
   }
 
+  /** What the process of this life had used before it became this node. */
+  synchronized long cpuMillisBefore(ProcessHandle process) {
+    return warm != null && process.equals(handle) ? warm.cpuMillisBeforeJob() : 0;
+  }
+
+  /** A warm JVM that has finished its job is no longer this node's. */
   private synchronized List<ProcessHandle> known() {
+    if (warm != null && warm.isIdle()) {
+      seen.remove(handle);
+    }
     return List.copyOf(seen);
   }
 

@@ -136,6 +136,7 @@ public final class Supervisor implements AutoCloseable {
         .forEach(node -> node.awaitEnd(deadline));
     some.forEach(NodeProcess::kill);
     some.forEach(NodeProcess::awaitDeath);
+    some.forEach(NodeProcess::giveBackJvm);
     if (ownsFolder()) {
       refresh();
     }

@@ -3,7 +3,6 @@ package io.ledgerwatch.cli.trial;
 import io.ledgerwatch.cli.hunt.OutFolder;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.report.Words;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -29,14 +28,14 @@ public final class DemoCommand implements Callable<Integer> {
     Selftest runs = new Selftest(PlanFile.quick(), null, 1);
     System.out.println(
         "== 1 of 2: a healthy store. Workers move money; auditors check every commit on four copies.");
-    Score clean = runs.trial(Selftest.CLEAN).run(parent, Redirect.INHERIT);
+    Score clean = runs.trial(Selftest.CLEAN).show(parent);
     if (!Selftest.holds(clean)) {
       return failed(clean);
     }
     System.out.printf(
         "%n== 2 of 2: the same store, but once, %s. The auditors are not told.%n",
         Subject.named(BUG).description());
-    Score planted = runs.trial(BUG).run(parent, Redirect.INHERIT);
+    Score planted = runs.trial(BUG).show(parent);
     Score.Catch caught = planted.caught();
     if (caught == null || !Selftest.holds(planted)) {
       return failed(planted);

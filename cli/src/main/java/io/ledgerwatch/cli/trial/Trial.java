@@ -9,7 +9,6 @@ import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Violation;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -23,13 +22,17 @@ record Trial(String name, Plan plan) {
 
   /** Runs in a new folder under {@code parent}, printing to a file beside it. */
   Score run(Path parent) throws IOException, InterruptedException {
-    return run(parent, Redirect.to(new RunProcess(parent, name, plan).log().toFile()));
+    RunProcess run = new RunProcess(parent, name, plan);
+    return score(run.folder(), run.execute());
   }
 
-  Score run(Path parent, Redirect output) throws IOException, InterruptedException {
+  /** The same, printing to the terminal. */
+  Score show(Path parent) throws IOException, InterruptedException {
     RunProcess run = new RunProcess(parent, name, plan);
-    Path dir = run.folder();
-    int status = run.execute(output);
+    return score(run.folder(), run.show());
+  }
+
+  private Score score(Path dir, int status) throws IOException {
     Report report;
     try {
       report = Report.read(dir);
