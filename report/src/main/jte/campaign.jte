@@ -3,22 +3,38 @@
 @import io.ledgerwatch.report.view.RunResult
 @import io.ledgerwatch.report.Words
 @param CampaignPage page
+!{var progress = page.progress(); var headline = progress == null ? page.headline() : progress.headline();}
 <!doctype html>
 <html lang="en">
 <head>
-<meta charset="utf-8">
-<meta name="viewport" content="width=device-width, initial-scale=1">
-<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
-<title>${page.headline()} - Ledgerwatch</title>
-@template.style()
+@template.head(title = headline)
+@if(progress != null)
+<meta http-equiv="refresh" content="10">
+@endif
 </head>
 <body>
 <header class="${Words.name(page.verdict())}">
-  <p class="about">Ledgerwatch &middot; a campaign on ${page.store()} &middot; ${Words.count(page.results().stream().mapToLong(RunResult::verified).sum())} transfers verified &middot; ${Words.count(page.results().stream().mapToLong(RunResult::elections).sum())} elections</p>
-  <h1><span id="verdict">${page.verdict().name()}</span> ${page.headline()}</h1>
+  <p class="about">Ledgerwatch &middot; a campaign on ${page.store()} &middot; ${Words.count(page.results().stream().mapToLong(RunResult::verified).sum())} transfers verified &middot; ${Words.count(page.results().stream().mapToLong(RunResult::elections).sum())} elections
+    @if(progress != null)
+    &middot; <b>not final: last written ${Words.time(progress.updatedAt())}</b>
+    @endif
+  </p>
+  <h1><span id="verdict">${progress == null || page.verdict() == Verdict.FAIL ? page.verdict().name() : "RUNNING"}</span> ${headline}</h1>
+  @if(page.losses().isPresent())
+  <p class="lead" id="losses">${page.losses().orElseThrow()}</p>
+  @endif
+  @if(progress != null)
+  <progress max="${progress.seeds()}" value="${progress.done()}"></progress>
+  <dl class="scope" id="progress">
+    <dt>ends</dt><dd>${progress.ending()}</dd>
+    @for(var run : progress.running())
+    <dt><a href="${run.name()}/report.html">${run.name()}</a></dt><dd>${run.stage()}</dd>
+    @endfor
+  </dl>
+  @endif
 </header>
 <main>
-@if(!page.lacks().isEmpty())
+@if(!page.lacks().isEmpty() && progress == null)
   <section id="lacks">
     <h2>What the campaign lacks</h2>
     <ul>
@@ -28,11 +44,30 @@
     </ul>
   </section>
 @endif
+@if(!page.since().earlier().isEmpty())
+  <section id="changes">
+    <h2>Since the earlier campaign</h2>
+    @if(page.changes().isEmpty())
+      <p>Nothing has changed.</p>
+    @endif
+    <ul>
+    @for(var change : page.changes())
+      <li>${change}</li>
+    @endfor
+    </ul>
+  </section>
+@endif
 @for(var failure : page.failures().entrySet())
   !{var first = failure.getValue().get(0);}
   <section class="violation">
     <h2>${failure.getKey()}, in ${Words.count(failure.getValue().size())} of the runs</h2>
+    !{var telling = page.telling(first).orElse(null);}
+    @if(telling == null)
     <p>${first.text()}</p>
+    @else
+    <p class="lead"><a href="${first.name()}/report.html">${first.name()}</a>: ${telling.opening()}</p>
+      @template.facts(telling = telling, folder = first.name() + "/")
+    @endif
     <p class="aside">First found after ${Words.span(first.atMillis())}. To cut it down, in this folder:</p>
     <pre>ledgerwatch shrink ${first.name()} --out ${first.name()}-small</pre>
     @for(var group : page.byIngredient(failure.getValue()).entrySet())
@@ -47,19 +82,6 @@ With <strong>${group.getKey()}</strong>, in ${Words.count(group.getValue().size(
 @endfor
   </section>
 @endfor
-@if(!page.earlier().isEmpty())
-  <section id="changes">
-    <h2>Since the earlier campaign</h2>
-    @if(page.changes().isEmpty())
-      <p>Nothing has changed.</p>
-    @endif
-    <ul>
-    @for(var change : page.changes())
-      <li>${change}</li>
-    @endfor
-    </ul>
-  </section>
-@endif
 <section id="faults">
   <h2>Faults covered</h2>
   <table>

@@ -44,11 +44,7 @@
     @for(var reason : report.reasons())
   <p class="reason">${telling.retold(reason.text())}</p>
     @endfor
-  <dl class="scope">
-    @for(var line : telling.facts())
-    <dt>${line.label()}</dt><dd>${line.text()}</dd>
-    @endfor
-  </dl>
+    @template.facts(telling = telling, folder = "")
   @endif
 </header>
 <main>

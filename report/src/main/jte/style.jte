@@ -32,6 +32,9 @@ dd { margin: 0; font-size: 20px; font-weight: 600; font-variant-numeric: tabular
 .scope { display: grid; grid-template-columns: max-content 1fr; align-items: baseline; gap: 1px 14px; margin: 8px 0 12px; }
 header .scope { margin-bottom: 0; }
 .scope dd { font-size: 14px; font-weight: 400; overflow-wrap: anywhere; }
+.files a { margin-right: 12px; }
+.lead { font-size: 17px; }
+progress { width: 100%; accent-color: var(--verdict); }
 .pair { display: flex; flex-wrap: wrap; gap: 0 40px; }
 .pair > div { max-width: 100%; overflow-x: auto; }
 table { border-collapse: collapse; font-size: 14px; }

@@ -1,6 +1,7 @@
 package io.ledgerwatch.report;
 
 import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Outage;
 import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.Reason;
@@ -10,8 +11,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -134,6 +138,14 @@ public record Report(
         reason ->
             tree.withArrayProperty("reasons").add(ReportJson.MAPPER.<JsonNode>valueToTree(reason)));
     return ReportJson.MAPPER.treeToValue(tree, Report.class);
+  }
+
+  /** The largest loss of acknowledged transfers that a violation counts. Two may overlap. */
+  public Optional<Finding.Lost> lost() {
+    return violations.stream()
+        .flatMap(violation -> Stream.ofNullable(violation.lost()))
+        .filter(lost -> lost.transfers() > 0)
+        .max(Comparator.comparingLong(Finding.Lost::transfers));
   }
 
   /** A sentence for each objective that is not met. */

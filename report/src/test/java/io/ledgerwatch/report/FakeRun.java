@@ -136,6 +136,29 @@ public final class FakeRun {
     return this;
   }
 
+  /** So many acknowledged transfers, of 4 each, that the primary has lost. */
+  public static Finding loss(String id, long transfers) {
+    return new Finding(
+        id,
+        "lost-history",
+        Check.LEDGER,
+        "The primary went back.",
+        List.of("primary"),
+        500L,
+        true,
+        499,
+        500,
+        1,
+        List.of(),
+        List.of(),
+        List.of(),
+        START.plusSeconds(20),
+        START.plusMillis(20_300),
+        List.of(),
+        new Finding.Lost(transfers, 4 * transfers, true),
+        null);
+  }
+
   /** A credit of 4 that replica-2 dropped; its row for that account holds {@code row}. */
   public static Finding finding(String id, Long commit, String summary, String row) {
     Map<String, String> rows = new HashMap<>(Map.of("primary", "104", "replica-1", "104"));

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jsoup.Jsoup;
 import org.jsoup.nodes.Document;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,14 @@ class TrendTest {
         .contains("WORSE " + markup, "outage on kill member: 47.0 s, against 22.0 s");
     assertThat(page.select("figcaption b").eachText())
         .containsExactly("Outage on kill member, s", "Commits a second", "The store's latency, ms");
+  }
+
+  @Test
+  void aNightThatDidNotPassIsNeverHeadedSteady() {
+    assertThat(Stream.of(Verdict.PASS, Verdict.FAIL, Verdict.INCONCLUSIVE))
+        .map(verdict -> new Trend.Folder("last", verdict, false, night(1000).runs()))
+        .map(last -> new TrendPage(Trend.of(List.of(night(1000), last), 0.2, false)).word())
+        .containsExactly("STEADY", "FAILED", "INCONCLUSIVE");
   }
 
   private static List<String> worse(double allowed, Trend.Folder... nights) {

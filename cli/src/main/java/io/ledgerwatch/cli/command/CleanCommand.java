@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,9 +56,22 @@ public final class CleanCommand implements Callable<Integer> {
               + " on another machine. If that run wakes, it spoils the next one.")
   private boolean force;
 
+  private Consumer<String> lines = System.out::println;
+
+  /** Does what the command does with {@code --out run}, and gives its exit status. */
+  public static int after(Plan plan, Path run, Consumer<String> lines) throws IOException {
+    CleanCommand command = new CleanCommand();
+    command.out = run;
+    command.lines = lines;
+    return command.clean(plan);
+  }
+
   @Override
   public Integer call() throws IOException {
-    Plan plan = arguments.file().plan();
+    return clean(arguments.file().plan());
+  }
+
+  private int clean(Plan plan) throws IOException {
     Plan.Store store = plan.store();
     Secrets.learn(plan);
     List<Note> notes =
@@ -80,7 +94,7 @@ public final class CleanCommand implements Callable<Integer> {
       // The faults come first, as the store may answer nothing while they last.
       boolean whole = true;
       for (Note note : lost) {
-        whole &= note.launcherLives() || NotedFaults.end(note, store.commands(), CleanCommand::say);
+        whole &= note.launcherLives() || NotedFaults.end(note, store.commands(), this::say);
       }
       for (RunFolder run : runs) {
         whole &= endFaults(run, store);
@@ -96,7 +110,7 @@ public final class CleanCommand implements Callable<Integer> {
             .filter(note -> note.isOn(store) && (ended || note.plan() != null))
             .forEach(Note::released);
       }
-      doubts.forEach(CleanCommand::say);
+      doubts.forEach(this::say);
       return whole && doubts.isEmpty() ? 0 : ExitStatus.INCONCLUSIVE;
     }
   }
@@ -169,8 +183,8 @@ public final class CleanCommand implements Callable<Integer> {
     return new UsageException("a run is under way, as process " + pid);
   }
 
-  private static void say(String line) {
-    System.out.println(Words.printable(line));
+  private void say(String line) {
+    lines.accept(Words.printable(line));
   }
 
   private boolean endFaults(RunFolder run, Plan.Store store) throws IOException {
@@ -180,7 +194,7 @@ public final class CleanCommand implements Callable<Integer> {
     if (!Reaper.reapUnlessInUse(run)) {
       throw new UsageException("a run is under way in " + run.root());
     }
-    List<Reason> left = new ArrayList<>(Leftovers.end(run, store.commands(), CleanCommand::say));
+    List<Reason> left = new ArrayList<>(Leftovers.end(run, store.commands(), this::say));
     if (out != null) {
       left.addAll(Leftovers.ofFirstHost(run));
     }
@@ -188,15 +202,15 @@ public final class CleanCommand implements Callable<Integer> {
     return left.isEmpty();
   }
 
-  private static void removeRows(Plan plan, Signal signal) {
+  private void removeRows(Plan plan, Signal signal) {
     Plan.Store store = plan.store();
     if (!store.endpoints().isEmpty()) {
       ExternalStore.remove(store);
     }
     plan.followers().forEach(follower -> Followers.release(store, follower));
-    System.out.println("Nothing of Ledgerwatch's is left under \"" + store.prefix() + "\".");
+    lines.accept("Nothing of Ledgerwatch's is left under \"" + store.prefix() + "\".");
     if (!store.endpoints().isEmpty() && !signal.came()) {
-      ExternalStore.remains(store).forEach(System.out::println);
+      ExternalStore.remains(store).forEach(lines);
     }
   }
 }

@@ -5,15 +5,21 @@ import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.cli.process.WarmJvms;
 import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.Words;
+import io.ledgerwatch.report.view.CampaignChanges;
 import io.ledgerwatch.report.view.CampaignPage;
+import io.ledgerwatch.report.view.CampaignProgress;
 import io.ledgerwatch.report.view.RunResult;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -25,6 +31,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +45,17 @@ public final class Campaign {
    * How a campaign goes.
    *
    * @param limit no run starts after this time
-   * @param earlier the results of a campaign to compare with
+   * @param earlier the folder of a campaign to compare with
    */
   public record Settings(
-      int jobs, Duration limit, boolean untilFailure, boolean keep, List<RunResult> earlier) {}
+      int jobs,
+      Optional<Duration> limit,
+      boolean untilFailure,
+      boolean keep,
+      Optional<Path> earlier) {}
+
+  private static final Duration BETWEEN_PAGES = Duration.ofSeconds(5);
+  private static final Duration BETWEEN_LINES = Duration.ofSeconds(30);
 
   private final Plan base;
   private final Charter charter;
@@ -50,7 +65,10 @@ public final class Campaign {
   private final Electorate electorate;
   private final List<RunResult> results = new ArrayList<>();
   private final List<String> lacks = new ArrayList<>();
-  private final long startedAt = System.nanoTime();
+  private final CampaignChanges since;
+  private final Set<RunProcess> running = new LinkedHashSet<>();
+  private CampaignClock clock;
+  private volatile boolean ended;
 
   /** It outranks whatever goes wrong later, such as a disk that the failed runs have filled. */
   private volatile boolean failed;
@@ -71,6 +89,30 @@ public final class Campaign {
     charter = Charter.of(seeds, base, also, ingredients.names());
     draw = new FaultDraw(base, also);
     electorate = Electorate.of(base.store());
+    since = settings.earlier.map(this::changesSince).orElse(CampaignChanges.NONE);
+    clock = clockAfter(Duration.ZERO);
+  }
+
+  private CampaignChanges changesSince(Path dir) {
+    String plan = CampaignParts.anyIn(List.of(dir)) ? Charter.read(dir).plan() : "";
+    return CampaignChanges.since(
+        Results.ofCampaign(dir.resolve(CampaignFolder.RESULTS)),
+        PlanFile.tree(plan.isEmpty() ? charter.plan() : plan),
+        PlanFile.tree(charter.plan()));
+  }
+
+  private CampaignClock clockAfter(Duration before) {
+    return new CampaignClock(System::nanoTime, before, settings.limit, settings.jobs);
+  }
+
+  /** Takes over the results that the folder has from an earlier start of this same campaign. */
+  void resume(CampaignFolder out) throws IOException {
+    results.addAll(Resumption.results(out, charter, base));
+    failed = results.stream().anyMatch(result -> result.verdict() == Verdict.FAIL);
+    results.forEach(result -> electorate.learn(result.elections(), List.of(), List.of()));
+    clock =
+        clockAfter(
+            Duration.ofMillis(results.stream().mapToLong(RunResult::atMillis).max().orElse(0)));
   }
 
   /** Gives the exit status. */
@@ -78,7 +120,9 @@ public final class Campaign {
     Stream.concat(draw.leftOut().stream(), ingredients.leftOut().stream())
         .forEach(why -> System.err.println("not drawn: " + why));
     show(out, Charter.Stage.UNFINISHED);
-    PrimitiveIterator.OfLong unused = charter.seeds().stream().iterator();
+    Set<Long> done = results.stream().map(RunResult::seed).collect(Collectors.toSet());
+    PrimitiveIterator.OfLong unused =
+        charter.seeds().stream().filter(seed -> !done.contains(seed)).iterator();
     Callable<@Nullable Void> job =
         () -> {
           for (OptionalLong seed = next(unused); seed.isPresent(); seed = next(unused)) {
@@ -96,8 +140,11 @@ public final class Campaign {
                   }
                 }));
     try {
-      for (Future<@Nullable Void> done : pool.invokeAll(Collections.nCopies(settings.jobs, job))) {
-        done.get();
+      List<Future<@Nullable Void>> jobs =
+          Stream.generate(() -> pool.submit(job)).limit(settings.jobs).toList();
+      follow(jobs, out);
+      for (Future<@Nullable Void> each : jobs) {
+        each.get();
       }
       Charter.Stage early = lacks.isEmpty() ? Charter.Stage.STOPPED : Charter.Stage.UNFINISHED;
       CampaignPage page = show(out, unused.hasNext() ? early : Charter.Stage.FINISHED);
@@ -114,18 +161,50 @@ public final class Campaign {
     }
   }
 
+  /** Shows the progress until the jobs have ended. */
+  private void follow(List<Future<@Nullable Void>> jobs, CampaignFolder out) {
+    BooleanSupplier over = () -> jobs.stream().allMatch(Future::isDone);
+    for (long pages = 0; !Shell.await(over, System.nanoTime() + BETWEEN_PAGES.toNanos()); pages++) {
+      synchronized (this) {
+        try {
+          out.showProgress(page(out, charterAt(Charter.Stage.UNFINISHED)));
+        } catch (IOException e) {
+          System.err.println("The page is not up to date: " + e.getMessage());
+        }
+        if (pages % BETWEEN_LINES.dividedBy(BETWEEN_PAGES) == 0) {
+          System.err.println(Words.printable(progress().line()));
+        }
+      }
+    }
+    ended = true;
+  }
+
+  private synchronized CampaignProgress progress() {
+    long seeds = charter.seeds().stream().count();
+    Instant now = Instant.now();
+    return new CampaignProgress(
+        now,
+        seeds,
+        results.size(),
+        results.stream().filter(one -> one.verdict() == Verdict.FAIL).map(RunResult::name).toList(),
+        running.stream().map(run -> CampaignProgress.Running.of(run.name(), run.report())).toList(),
+        clock.left(seeds - results.size()).map(now::plus).orElse(null));
+  }
+
   /** A signal ends the runs that are under way. What they have found by then still counts. */
   private void interrupted(CampaignFolder out) {
     WarmJvms.OF_PROCESS.dismissAll();
     ProcessHandle.current().children().forEach(run -> run.onExit().join());
     synchronized (this) {
+      ended = true;
       try {
         for (RunResult failure : UnlistedRuns.in(out.dir(), charter.seeds(), results).failures()) {
           failed = true;
           record(failure, false, out);
         }
+        show(out, Charter.Stage.UNFINISHED);
       } catch (IOException e) {
-        System.err.println("A run has failed, and its result cannot be written: " + e.getMessage());
+        System.err.println("The results cannot be written: " + e.getMessage());
       }
       if (failed) {
         Runtime.getRuntime().halt(1);
@@ -137,7 +216,7 @@ public final class Campaign {
     boolean over =
         (settings.untilFailure && failed)
             || !lacks.isEmpty()
-            || (!results.isEmpty() && System.nanoTime() - startedAt > settings.limit.toNanos());
+            || (!results.isEmpty() && clock.isOver());
     return over || !seeds.hasNext() ? OptionalLong.empty() : OptionalLong.of(seeds.nextLong());
   }
 
@@ -145,8 +224,13 @@ public final class Campaign {
     RunProcess run =
         new RunProcess(
             out.dir(), "seed-" + seed, draw.plan(ingredients.plan(seed), seed, electorate.known()));
+    Duration startedAfter = clock.elapsed();
+    synchronized (this) {
+      running.add(run);
+    }
     int status = run.execute();
-    long millis = Duration.ofNanos(System.nanoTime() - startedAt).toMillis();
+    clock.ran(startedAfter);
+    long millis = clock.elapsed().toMillis();
     Optional<Report> report = run.report();
     // A JVM that cannot start exits 1 too, but makes no folder.
     boolean violated = status == 1 && Files.exists(run.folder());
@@ -188,6 +272,7 @@ public final class Campaign {
   private synchronized void record(RunResult result, boolean unwell, CampaignFolder out)
       throws IOException {
     results.add(result);
+    running.removeIf(run -> run.name().equals(result.name()));
     if (unwell) {
       lacks.add(
           "The campaign ended at %s, as the cluster stayed unwell. %s"
@@ -198,6 +283,15 @@ public final class Campaign {
   }
 
   private CampaignPage show(CampaignFolder out, Charter.Stage stage) throws IOException {
+    Charter now = charterAt(stage);
+    return out.show(now, page(out, now));
+  }
+
+  private CampaignPage page(CampaignFolder out, Charter now) {
+    return out.page(now, results, since, lacks, ended ? null : progress());
+  }
+
+  private Charter charterAt(Charter.Stage stage) {
     List<String> leftOut =
         Stream.of(
                 draw.leftOut().stream(),
@@ -205,10 +299,6 @@ public final class Campaign {
                 ingredients.leftOut().stream())
             .flatMap(each -> each)
             .toList();
-    return out.show(
-        charter.with(charter.seeds(), leftOut, electorate.elects(), stage),
-        results,
-        settings.earlier,
-        lacks);
+    return charter.with(charter.seeds(), leftOut, electorate.elects(), stage);
   }
 }

@@ -2,9 +2,13 @@ package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.ReportJson;
 import io.ledgerwatch.report.Words;
+import io.ledgerwatch.report.view.CampaignChanges;
 import io.ledgerwatch.report.view.CampaignPage;
+import io.ledgerwatch.report.view.CampaignProgress;
 import io.ledgerwatch.report.view.RunResult;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,14 +16,20 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The files that speak of a whole campaign. */
 public record CampaignFolder(Path dir) {
   static final String RESULTS = "results.jsonl";
+  private static final String PROGRESS = "progress.json";
+  private static final String PAGE = "index.html";
 
   /** Adds a run's line, and gives it. */
   public String add(Object result) throws IOException {
@@ -30,18 +40,65 @@ public record CampaignFolder(Path dir) {
   }
 
   /** Writes all the others, from the {@link #page}. */
-  public CampaignPage show(
-      Charter charter, List<RunResult> results, List<RunResult> earlier, List<String> lacks)
+  public CampaignPage show(Charter charter, List<RunResult> results, List<String> lacks)
       throws IOException {
-    CampaignPage page = page(charter, results, earlier, lacks);
-    RunFolder.replaceDurably(dir.resolve("index.html"), page.html());
+    return show(charter, page(charter, results, CampaignChanges.NONE, lacks, null));
+  }
+
+  CampaignPage show(Charter charter, CampaignPage page) throws IOException {
+    showProgress(page);
     RunFolder.replaceDurably(dir.resolve("junit.xml"), page.junit(Instant.now()));
     if (charter.stage() != Charter.Stage.UNFINISHED) {
-      close(page.verdict());
+      close(Words.name(page.verdict()));
     }
     RunFolder.replaceDurably(
         dir.resolve(Charter.FILE), ReportJson.MAPPER.writeValueAsString(charter));
     return page;
+  }
+
+  /** Writes only the files that change while runs are under way. */
+  void showProgress(CampaignPage page) throws IOException {
+    if (page.progress() == null) {
+      RunFolder.replaceDurably(dir.resolve(PAGE), page.html());
+      Files.deleteIfExists(dir.resolve(PROGRESS));
+    } else {
+      RunFolder.replace(dir.resolve(PAGE), page.html());
+      RunFolder.replace(
+          dir.resolve(PROGRESS), ReportJson.MAPPER.writeValueAsString(page.progress()));
+    }
+  }
+
+  /** What `status` prints of a campaign, during it or after. */
+  List<String> status() throws IOException {
+    Charter charter = Charter.read(dir);
+    if (charter.plan().isEmpty()) {
+      throw new UsageException(dir + " holds a campaign with no plan; see its " + RESULTS);
+    }
+    Optional<CampaignProgress> progress = progress();
+    CampaignPage page =
+        progress.isEmpty()
+            ? CampaignParts.pageOf(dir)
+            : page(
+                charter,
+                Results.soFar(dir.resolve(RESULTS), RunResult.class),
+                CampaignChanges.NONE,
+                List.of(),
+                progress.get());
+    List<String> lines = new ArrayList<>(page.status(Instant.now()));
+    lines.add("See " + dir.resolve(PAGE));
+    return lines;
+  }
+
+  /** A loss of power may leave the file empty. */
+  private Optional<CampaignProgress> progress() {
+    return RunFolder.read(dir.resolve(PROGRESS))
+        .filter(json -> json.endsWith("}"))
+        .map(json -> ReportJson.MAPPER.readValue(json, CampaignProgress.class));
+  }
+
+  /** Writes the results again, without a line that was torn or the word that the campaign ended. */
+  void reopen() throws IOException {
+    close(Results.UNFINISHED);
   }
 
   /**
@@ -50,7 +107,11 @@ public record CampaignFolder(Path dir) {
    * @param lacks why it is inconclusive, beyond what its charter and results show
    */
   CampaignPage page(
-      Charter charter, List<RunResult> results, List<RunResult> earlier, List<String> lacks) {
+      Charter charter,
+      List<RunResult> results,
+      CampaignChanges since,
+      List<String> lacks,
+      @Nullable CampaignProgress progress) {
     List<String> all = new ArrayList<>(lacks);
     if (lacks.isEmpty() && charter.stage() == Charter.Stage.UNFINISHED) {
       all.add("The campaign has not finished.");
@@ -66,15 +127,22 @@ public record CampaignFolder(Path dir) {
             .map(RunResult::name)
             .filter(name -> Files.exists(dir.resolve(name)))
             .collect(Collectors.toSet());
+    Map<String, Report> reports = new HashMap<>();
+    for (List<RunResult> alike : CampaignPage.failures(results).values()) {
+      String first = alike.get(0).name();
+      RunProcess.report(dir.resolve(first)).ifPresent(report -> reports.put(first, report));
+    }
     return new CampaignPage(
         charter.store(),
         List.copyOf(results),
-        earlier,
+        since,
         charter.leftOut(),
         charter.ingredients(),
         all,
         kept,
-        charter.plan());
+        reports,
+        charter.plan(),
+        progress);
   }
 
   /** Prints the last words of a campaign. */
@@ -89,7 +157,7 @@ public record CampaignFolder(Path dir) {
     }
     page.lacks().forEach(lack -> System.err.println(Words.printable(lack)));
     System.err.println(
-        page.verdict().name() + ": " + page.headline() + ". See " + dir.resolve("index.html"));
+        page.verdict().name() + ": " + page.headline() + ". See " + dir.resolve(PAGE));
   }
 
   private void append(String text) throws IOException {
@@ -102,10 +170,12 @@ public record CampaignFolder(Path dir) {
   }
 
   /** Puts the verdict in the last line, as the results are often all that is kept of a night. */
-  private void close(Verdict verdict) throws IOException {
+  private void close(String verdict) throws IOException {
     List<ObjectNode> lines = Results.soFar(dir.resolve(RESULTS), ObjectNode.class);
     if (!lines.isEmpty()) {
-      lines.get(lines.size() - 1).put(Results.CAMPAIGN, Words.name(verdict));
+      lines.get(lines.size() - 1).put(Results.CAMPAIGN, verdict);
+    }
+    if (Files.exists(dir.resolve(RESULTS))) {
       RunFolder.replaceDurably(
           dir.resolve(RESULTS),
           lines.stream().map(line -> line + "\n").collect(Collectors.joining()));

@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.report.view.CampaignChanges;
 import io.ledgerwatch.report.view.CampaignPage;
 import io.ledgerwatch.report.view.RunResult;
 import java.io.File;
@@ -91,7 +92,8 @@ public final class CampaignParts {
   static CampaignPage pageOf(Path dir) throws IOException {
     CampaignParts alone = new CampaignParts(List.of(dir));
     Whole<RunResult> whole = alone.whole(alone.read(RunResult.class, run -> run));
-    return new CampaignFolder(dir).page(whole.charter, whole.lines, List.of(), whole.lacks);
+    return new CampaignFolder(dir)
+        .page(whole.charter, whole.lines, CampaignChanges.NONE, whole.lacks, null);
   }
 
   /**

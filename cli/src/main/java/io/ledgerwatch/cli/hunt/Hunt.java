@@ -1,15 +1,19 @@
 package io.ledgerwatch.cli.hunt;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.ledgerwatch.cli.command.PlanArguments;
 import io.ledgerwatch.cli.launch.Preflight;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.Units;
-import io.ledgerwatch.report.view.RunResult;
+import io.ledgerwatch.cli.plan.UsageException;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +28,7 @@ public final class Hunt {
       names = "--time",
       paramLabel = "TIME",
       description = "With a PLAN: starts no run after this long, such as 8h.")
-  private String time = "30d";
+  private @Nullable String time;
 
   @Option(
       names = "--until-failure",
@@ -44,6 +48,16 @@ public final class Hunt {
       description = "With a PLAN: says on the page what changed since this campaign.")
   private @Nullable Path earlier;
 
+  @Option(
+      names = "--resume",
+      description =
+          "With a PLAN: if --out holds this campaign, runs the seeds that have no result yet.")
+  private boolean resume;
+
+  public boolean resumes() {
+    return resume;
+  }
+
   public boolean hasPlan() {
     return plan.given();
   }
@@ -54,15 +68,26 @@ public final class Hunt {
     PlanFile file = plan.file();
     Plan base = file.plan();
     Preflight.check(base);
-    List<RunResult> before =
-        earlier == null ? List.of() : Results.ofCampaign(earlier.resolve("results.jsonl"));
     Campaign campaign =
         new Campaign(
             file,
             seeds,
             also,
             new Campaign.Settings(
-                jobs.of(base), Units.time("--time", time), untilFailure, keep, before));
-    return campaign.run(new CampaignFolder(out.create()));
+                jobs.of(base),
+                Optional.ofNullable(time).map(text -> Units.time("--time", text)),
+                untilFailure,
+                keep,
+                Optional.ofNullable(earlier)));
+    CampaignFolder folder = new CampaignFolder(resume ? out.toResume() : out.create());
+    try (FileChannel lock = FileChannel.open(folder.dir().resolve(OutFolder.LOCK), CREATE, WRITE)) {
+      if (lock.tryLock() == null) {
+        throw new UsageException("a campaign is under way in " + folder.dir());
+      }
+      if (resume) {
+        campaign.resume(folder);
+      }
+      return campaign.run(folder);
+    }
   }
 }

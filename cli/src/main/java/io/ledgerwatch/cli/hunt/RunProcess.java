@@ -116,8 +116,12 @@ public record RunProcess(Path parent, String name, Plan plan) {
 
   /** Its report, if it left one. */
   Optional<Report> report() {
+    return report(folder());
+  }
+
+  static Optional<Report> report(Path folder) {
     try {
-      return Optional.of(Report.read(folder()));
+      return Optional.of(Report.read(folder));
     } catch (IOException none) {
       return Optional.empty();
     }

@@ -105,9 +105,7 @@ public final class TrendCommand implements Callable<Integer> {
       List<String> lacks =
           Results.lastWord(file).filter(word -> !word.equals(Words.name(Verdict.PASS))).stream()
               .toList();
-      page =
-          new CampaignPage(
-              "", Results.ofCampaign(file), List.of(), List.of(), List.of(), lacks, Set.of(), "");
+      page = CampaignPage.of(Results.ofCampaign(file), List.of(), lacks);
     }
     seedSets.add(page.results().stream().map(RunResult::seed).collect(Collectors.toSet()));
     return new Trend.Folder(

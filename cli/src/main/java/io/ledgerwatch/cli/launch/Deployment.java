@@ -341,10 +341,11 @@ public final class Deployment implements AutoCloseable {
   }
 
   /**
-   * Starts every node. A fleet's hosts are too small to write a class archive beside their work.
+   * Starts every node. A fleet's hosts are too small to write a class archive beside their work,
+   * and warm nodes have little use for one.
    */
   void start() throws IOException {
-    if (plan.fleet() == null) {
+    if (plan.fleet() == null && !WarmLoop.isAskedFor()) {
       learning = ClassArchive.toLearn(plan.store().kind());
     }
     start(node -> true);
@@ -378,7 +379,6 @@ public final class Deployment implements AutoCloseable {
   private boolean mayBeWarm(Node node) {
     return WarmLoop.isAskedFor()
         && (node.role().harness() || node.role() == Role.FOLLOWER)
-        && learning.isEmpty()
         && !equipment.isNeededBy(node)
         && plan.store().jars().isEmpty()
         && !Adapters.startsAProgram(plan.store());

@@ -76,7 +76,7 @@ public final class WarmLoop {
       output.close();
       List<String> left = residue.afterAJob();
       if (!left.isEmpty()) {
-        LOG.debug("This process serves no other run, as it still has {}", left);
+        LOG.info("This process serves no other run, as it still has {}", left);
       }
       if (!left.isEmpty() || jobs == MOST_JOBS || isExiting()) {
         return status;

@@ -115,6 +115,11 @@ public final class PlanFile {
     return new PlanTable(this, JsonPointer.empty(), tree);
   }
 
+  /** The keys of a plan that some release has written, as they stand. */
+  public static JsonNode tree(String toml) {
+    return TOML.readTree(toml);
+  }
+
   /** A TOML value, or else the text as it stands. */
   static JsonNode value(String text) {
     try {

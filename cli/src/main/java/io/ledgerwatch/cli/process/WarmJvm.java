@@ -24,17 +24,18 @@ public final class WarmJvm {
   /** A process that it started may keep its pipe open after it has exited. */
   private static final long LAST_WORDS_MILLIS = 200;
 
-  private final String name;
-  private final List<String> command;
+  private final WarmJvms.Use use;
   private final Process process;
   private final PrintStream orders;
   private CompletableFuture<Integer> status = CompletableFuture.completedFuture(0);
   private PrintStream output = new PrintStream(PrintStream.nullOutputStream(), true, UTF_8);
   private long cpuMillisBeforeJob;
 
-  WarmJvm(String name, List<String> command) throws IOException {
-    this.name = name;
-    this.command = command;
+  /** Starts the JVM that this use needs, and gives it no job. */
+  WarmJvm(WarmJvms.Use use) throws IOException {
+    this.use = use;
+    List<String> command = Jvm.command(use.mainClass(), use.flags());
+    command.add(1, "-D" + WarmLoop.PROPERTY + "=" + use.name());
     // It may be paused when this process dies, and must wake to notice that.
     process = Tether.CONT.start(new ProcessBuilder(command).redirectErrorStream(true));
     orders = new PrintStream(process.getOutputStream(), true, UTF_8);
@@ -49,12 +50,9 @@ public final class WarmJvm {
             .whenComplete((any, failure) -> finish(process.exitValue()));
   }
 
-  String name() {
-    return name;
-  }
-
-  List<String> command() {
-    return command;
+  /** That for which it was started. */
+  WarmJvms.Use use() {
+    return use;
   }
 
   public Process process() {
@@ -107,7 +105,7 @@ public final class WarmJvm {
         hear(line);
       }
     } catch (IOException e) {
-      LOG.debug("{} can no longer be heard", name, e);
+      LOG.debug("{} can no longer be heard", use.name(), e);
     }
   }
 

@@ -1,9 +1,7 @@
 package io.ledgerwatch.cli.process;
 
-import io.ledgerwatch.cli.node.WarmLoop;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -32,18 +30,15 @@ public final class WarmJvms {
 
   /** Gives the job to an idle JVM with the same options, or else to a new one in its place. */
   public synchronized WarmJvm begin(Use use, Path output) throws IOException {
-    List<String> flags = new ArrayList<>(use.flags());
-    flags.add(0, "-D" + WarmLoop.PROPERTY + "=" + use.name());
-    List<String> command = Jvm.command(use.mainClass(), flags);
     idle.removeIf(each -> !each.isIdle());
     Optional<WarmJvm> waiting =
-        idle.stream().filter(each -> each.name().equals(use.name())).findFirst();
+        idle.stream().filter(each -> each.use().name().equals(use.name())).findFirst();
     waiting.ifPresent(idle::remove);
-    Optional<WarmJvm> fitting = waiting.filter(each -> each.command().equals(command));
+    Optional<WarmJvm> fitting = waiting.filter(each -> each.use().flags().equals(use.flags()));
     if (fitting.isEmpty()) {
       waiting.ifPresent(WarmJvm::dismiss);
     }
-    WarmJvm jvm = fitting.isPresent() ? fitting.get() : new WarmJvm(use.name(), command);
+    WarmJvm jvm = fitting.isPresent() ? fitting.get() : new WarmJvm(use);
     jvm.begin(use.arguments(), output);
     return jvm;
   }

@@ -8,6 +8,7 @@ import io.ledgerwatch.cli.hunt.OutFolder;
 import io.ledgerwatch.cli.hunt.Results;
 import io.ledgerwatch.cli.hunt.RunProcess;
 import io.ledgerwatch.cli.hunt.Seeds;
+import io.ledgerwatch.cli.plan.UsageException;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -66,19 +67,19 @@ public final class CampaignCommand implements Callable<Integer> {
     if (hunt.hasPlan()) {
       return hunt.run(own, jobs, out, keep);
     }
+    if (hunt.resumes()) {
+      throw new UsageException("--resume needs the campaign's PLAN");
+    }
     List<Trial> trials = own.stream().mapToObj(Draw::trial).toList();
     int atOnce = jobs.count();
     CampaignFolder folder = new CampaignFolder(out.create());
     Charter charter = Charter.ofTrials(own);
-    folder.show(charter, List.of(), List.of(), List.of());
+    folder.show(charter, List.of(), List.of());
     System.err.printf("%d runs, %d at a time, in %s%n", trials.size(), atOnce, folder.dir());
     List<Score> scores =
         Bench.run(trials, folder.dir(), atOnce, (trial, score) -> record(folder, trial, score));
     folder.show(
-        charter.at(Charter.Stage.FINISHED),
-        new CampaignSummary(scores).results(),
-        List.of(),
-        List.of());
+        charter.at(Charter.Stage.FINISHED), new CampaignSummary(scores).results(), List.of());
     return summarize(scores, System.err);
   }
 

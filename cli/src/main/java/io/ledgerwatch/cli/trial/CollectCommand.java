@@ -75,7 +75,7 @@ public final class CollectCommand implements Callable<Integer> {
   private static int show(
       CampaignFolder folder, CampaignParts.Whole<?> whole, List<RunResult> results)
       throws IOException {
-    CampaignPage page = folder.show(whole.charter(), results, List.of(), whole.lacks());
+    CampaignPage page = folder.show(whole.charter(), results, whole.lacks());
     folder.tell(page);
     return page.exitStatus();
   }

@@ -65,7 +65,6 @@ class CampaignPartsTest {
     folder.show(
         Charter.of(seeds, plan.plan(), Set.of(), List.of()).with(seeds, List.of(), true, stage),
         List.of(),
-        List.of(),
         List.of());
     return folder.dir();
   }

@@ -121,6 +121,42 @@ class HuntIT {
   }
 
   @Test
+  void aCampaignShowsItsProgressAndIsTakenUpAgainAfterAllItsProcessesDie() throws Exception {
+    Files.writeString(
+        dir.resolve("plan.toml"),
+        """
+        duration = "1s"
+        bank = {accounts = 90, total = 90_000}
+        load = {workers = 4, rate = 100}
+        bugs = [{name = "torn-commit", at = "0s"}]
+        """);
+    String command = "campaign plan.toml --seeds 1..2 --jobs 1 --out night";
+    Path results = dir.resolve("night/results.jsonl");
+    try (Program campaign = Program.start(dir, command)) {
+      await().atMost(Program.PATIENCE).until(() -> Files.exists(dir.resolve("night/seed-1/data")));
+      assertThat(Program.run(dir, command + " --resume").errors()).contains("is under way");
+      await().atMost(Program.PATIENCE).until(() -> campaign.errors().contains("running seed-1"));
+      assertThat(Program.run(dir, "status night").output()).contains("RUNNING", "of 2 seeds");
+      await().atMost(Program.PATIENCE).until(() -> Files.exists(dir.resolve("night/seed-2/data")));
+      List<ProcessHandle> all = campaign.process().descendants().toList();
+      campaign.process().destroyForcibly();
+      all.forEach(ProcessHandle::destroyForcibly);
+    }
+    String first = Files.readString(results);
+    Files.writeString(results, first + "{\"name\":\"se");
+    assertThat(Program.run(dir, command + " --resume --set load.rate=99").errors())
+        .contains("another plan");
+
+    Program resumed = Program.run(dir, command + " --resume");
+    assertThat(resumed.status()).as(resumed.errors()).isOne();
+    assertThat(results).content().startsWith(first);
+    assertThat(Results.ofCampaign(results))
+        .map(RunResult::name)
+        .containsExactly("seed-1", "seed-2");
+    assertThat(Program.run(dir, "status night").output()).startsWith("FAIL: Of 2 runs, 2 failed");
+  }
+
+  @Test
   void aFailureOutranksACampaignsOwnTrouble() throws Exception {
     Files.writeString(
         dir.resolve("plan.toml"),

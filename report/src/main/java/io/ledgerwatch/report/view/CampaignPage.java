@@ -1,37 +1,60 @@
 package io.ledgerwatch.report.view;
 
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Words;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The page of a campaign.
  *
- * @param earlier the results of the campaign to compare with; none if there is none
  * @param leftOut the faults and ingredients that could not be drawn, each with the reason
  * @param ingredients those that a run could have
  * @param lacks why it cannot pass, whatever its runs say
  * @param kept the runs that still have their folders
+ * @param reports by a run's name, those of the first run with each failure, where they are kept
+ * @param progress null unless the campaign is under way
  */
 public record CampaignPage(
     String store,
     List<RunResult> results,
-    List<RunResult> earlier,
+    CampaignChanges since,
     List<String> leftOut,
     List<String> ingredients,
     List<String> lacks,
     Set<String> kept,
-    String plan) {
+    Map<String, Report> reports,
+    String plan,
+    @Nullable CampaignProgress progress) {
+
+  /** That of a campaign of which only the results are known. */
+  public static CampaignPage of(
+      List<RunResult> results, List<String> ingredients, List<String> lacks) {
+    return new CampaignPage(
+        "",
+        results,
+        CampaignChanges.NONE,
+        List.of(),
+        ingredients,
+        lacks,
+        Set.of(),
+        Map.of(),
+        "",
+        null);
+  }
+
   public String html() {
     return Page.render("campaign.jte", this);
   }
@@ -151,28 +174,54 @@ public record CampaignPage(
 
   /** Sentences on what differs from the earlier campaign. */
   public List<String> changes() {
-    List<String> changes = new ArrayList<>();
-    Set<String> before = failures(earlier).keySet();
-    failures().keySet().stream()
-        .filter(one -> !before.contains(one))
-        .forEach(one -> changes.add("New: " + one + "."));
-    before.stream()
-        .filter(one -> !failures().containsKey(one))
-        .forEach(one -> changes.add("Not seen again: " + one + "."));
-    Map<Long, Verdict> verdicts = new HashMap<>();
-    earlier.forEach(result -> verdicts.put(result.seed(), result.verdict()));
-    for (RunResult result : results) {
-      Verdict was = verdicts.getOrDefault(result.seed(), result.verdict());
-      if (was != result.verdict()) {
-        changes.add(
-            "Seed %d was %s, and is now %s."
-                .formatted(result.seed(), Words.name(was), Words.name(result.verdict())));
-      }
-    }
-    return changes;
+    return since.sentences(results);
   }
 
-  private static Map<String, List<RunResult>> failures(List<RunResult> some) {
+  /** What the store lost in all runs together, if it lost anything. */
+  public Optional<String> losses() {
+    List<Finding.Lost> all =
+        results.stream().flatMap(run -> Stream.ofNullable(run.lost())).toList();
+    long transfers = all.stream().mapToLong(Finding.Lost::transfers).sum();
+    return Optional.of(
+            "In %s of the runs, the store lost %s%s %s that it had acknowledged."
+                .formatted(
+                    Words.count(all.size()),
+                    all.stream().allMatch(Finding.Lost::exact) ? "" : "at least ",
+                    Words.count(transfers),
+                    transfers == 1 ? "payment" : "payments"))
+        .filter(any -> !all.isEmpty());
+  }
+
+  /** A run's first violation in plain words, if its report is at hand. */
+  public Optional<Telling> telling(RunResult run) {
+    return Optional.ofNullable(reports.get(run.name()))
+        .filter(report -> !report.violations().isEmpty())
+        .map(report -> new Telling(report, report.violations().get(0)));
+  }
+
+  /** The campaign in lines of plain text, as of {@code now}. */
+  public List<String> status(Instant now) {
+    List<String> lines = new ArrayList<>();
+    if (progress == null) {
+      lines.add(verdict().name() + ": " + headline());
+      lacks.forEach(lack -> lines.add("  " + lack));
+    } else {
+      lines.addAll(progress.status(now));
+    }
+    losses().ifPresent(text -> lines.add(Summary.row("lost", text)));
+    failures()
+        .forEach(
+            (failure, runs) ->
+                lines.add(
+                    Summary.row(
+                        "failed",
+                        failure
+                            + ": "
+                            + Words.names(runs.stream().map(RunResult::name).toList()))));
+    return lines;
+  }
+
+  public static Map<String, List<RunResult>> failures(List<RunResult> some) {
     return some.stream()
         .filter(result -> result.failure() != null)
         .collect(

@@ -1,5 +1,6 @@
 package io.ledgerwatch.report.view;
 
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.report.Coverage;
 import io.ledgerwatch.report.Recovery;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param text what happened, in a sentence
  * @param faults how often each action was applied
  * @param ingredients how often each of the run's has worked
+ * @param settings the values that the members gave for each setting that bears on safety
+ * @param lost null unless the store lost acknowledged transfers
  * @param elections the changes of the store's leader that no failover ordered
  * @param atMillis when it ended, from the start of the campaign
  */
@@ -33,6 +36,8 @@ public record RunResult(
     List<String> missedObjectives,
     Map<String, Long> faults,
     Map<String, Long> ingredients,
+    Map<String, List<String>> settings,
+    Finding.@Nullable Lost lost,
     long elections,
     long verified,
     long atMillis,
@@ -72,6 +77,8 @@ public record RunResult(
                     Coverage.IngredientUse::worked,
                     Long::sum,
                     TreeMap::new)),
+        settings(report),
+        report.lost().orElse(null),
         mayElect
             ? report.story().leadersBySet().stream()
                 .mapToLong(leads -> Elections.in(leads, report.faults()))
@@ -99,6 +106,8 @@ public record RunResult(
         List.of(),
         Map.of(),
         Map.of(),
+        Map.of(),
+        null,
         0,
         0,
         atMillis,
@@ -112,6 +121,17 @@ public record RunResult(
 
   public int exitStatus() {
     return Report.exitStatus(verdict, !missedObjectives.isEmpty());
+  }
+
+  private static Map<String, List<String>> settings(Report report) {
+    return report.coverage().members().stream()
+        .flatMap(member -> member.settings().entrySet().stream())
+        .distinct()
+        .collect(
+            Collectors.groupingBy(
+                Map.Entry::getKey,
+                TreeMap::new,
+                Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
   }
 
   /** The kinds count every fault, also those that the report does not list. */

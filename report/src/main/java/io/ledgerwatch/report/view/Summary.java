@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /** A report in lines of plain text. */
 public final class Summary {
-  private static final long STALE_MILLIS = 30_000;
+  static final long STALE_MILLIS = 30_000;
 
   private Summary() {}
 
@@ -198,7 +198,7 @@ public final class Summary {
             .collect(Collectors.joining(", "));
   }
 
-  private static String row(String label, String text) {
+  static String row(String label, String text) {
     return "  %-12s %s".formatted(label, text);
   }
 }

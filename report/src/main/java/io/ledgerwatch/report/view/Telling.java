@@ -21,6 +21,8 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /** Tells a violation as a person would: what, when, who led, and what went on around it. */
 public record Telling(Report report, Violation violation) {
@@ -94,6 +96,17 @@ public record Telling(Report report, Violation violation) {
         : report.plan().path("store").path("endpoints").isEmpty()
             ? "it holds this page and the plan."
             : "it holds this page and the plan. Add the members' logs yourself.";
+  }
+
+  /** The evidence and the servers' logs, as paths from the run's folder. */
+  public List<String> files() {
+    JsonNode store = report.plan().path("store");
+    boolean throwaway = store.path("endpoints").isEmpty();
+    Stream<String> logs =
+        report.coverage().members().stream()
+            .filter(any -> throwaway || store.path("commands").has("logs"))
+            .map(member -> "logs/" + member.node() + (throwaway ? "" : "-fetched") + ".log");
+    return Stream.concat(Stream.ofNullable(violation.evidence()), logs).toList();
   }
 
   /** A version as the store prints it. */

@@ -30,8 +30,18 @@ public record TrendPage(Trend trend) {
         .toList();
   }
 
+  /** A night's own verdict outranks its figures. */
   public String word() {
-    return trend.regressed() ? "WORSE" : trend.comparisons().isEmpty() ? "NOT COMPARED" : "STEADY";
+    Verdict last = trend.nights().get(trend.nights().size() - 1).verdict();
+    if (last == Verdict.FAIL) {
+      return "FAILED";
+    }
+    if (trend.regressed()) {
+      return "WORSE";
+    }
+    return last == Verdict.INCONCLUSIVE
+        ? "INCONCLUSIVE"
+        : trend.comparisons().isEmpty() ? "NOT COMPARED" : "STEADY";
   }
 
   /** The verdict whose colour the page takes. */

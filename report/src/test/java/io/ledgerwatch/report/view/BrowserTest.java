@@ -30,12 +30,6 @@ class BrowserTest {
 
   @Test
   void showsTheVerdictFirstAndDrawsTheCharts() throws Exception {
-    Optional<Path> chromium =
-        Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
-            .map(folder -> Path.of(folder, "chromium"))
-            .filter(Files::isExecutable)
-            .findFirst();
-    assumeTrue(chromium.isPresent() || System.getenv("CI") != null, "no chromium on PATH");
     FakeRun run = new FakeRun(new ReportFiles(dir));
     run.reporter.fault(new AppliedFault(1, "kill", List.of("log-2"), 5000, 15_000L, ""));
     for (int second = 0; second < 20; second++) {
@@ -46,25 +40,43 @@ class BrowserTest {
     run.reporter.evidence("a", "evidence/violation-1.zip", List.of());
     run.second(1000).reporter.finish(List.of());
 
-    open(chromium.orElseThrow());
-
-    Document shown = Jsoup.parse(dir.resolve("dom.html"));
+    Document shown = open("report.html");
     assertThat(shown.select("h1").text())
         .startsWith("FAIL <img src=x> was dropped. The first bad commit is 1234567, made");
     assertThat(shown.select(".violation").text())
         .contains("ledgerwatch replay evidence/violation-1.zip", "kill log-2", "Split the window");
-    assertThat(shown.select("[src], link, script, [href]:not([href^=#])")).isEmpty();
+    assertThat(shown.select("[src], link, script")).isEmpty();
+    assertThat(shown.select("[href]:not([href^=#])").eachAttr("href"))
+        .containsExactly("./evidence/violation-1.zip");
     BufferedImage screen = ImageIO.read(dir.resolve("screen.png").toFile());
     assertThat(pixels(screen.getSubimage(0, 0, screen.getWidth(), 150), RED)).isGreaterThan(1000);
     assertThat(pixels(screen, FIRST_SERIES)).isGreaterThan(500);
     assertThat(pixels(screen, FAULT_SHADE_ON_WHITE)).isGreaterThan(50_000);
   }
 
-  private void open(Path chromium) throws Exception {
+  @Test
+  void aCampaignThatRunsSaysWhatItHasLostSoFarAndRefreshes() throws Exception {
+    Files.writeString(dir.resolve("index.html"), CampaignPageTest.underWay().html());
+    Document shown = open("index.html");
+    assertThat(shown.select("header").text())
+        .contains("FAIL 1 of 200 seeds are done", "the store lost 189 payments", "seed-2 opening");
+    assertThat(shown.select("meta[http-equiv=refresh]")).hasSize(1);
+    assertThat(shown.select("[src], link, script")).isEmpty();
+    BufferedImage screen = ImageIO.read(dir.resolve("screen.png").toFile());
+    assertThat(pixels(screen.getSubimage(0, 0, screen.getWidth(), 150), RED)).isGreaterThan(1000);
+  }
+
+  private Document open(String page) throws Exception {
+    Optional<Path> chromium =
+        Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
+            .map(folder -> Path.of(folder, "chromium"))
+            .filter(Files::isExecutable)
+            .findFirst();
+    assumeTrue(chromium.isPresent() || System.getenv("CI") != null, "no chromium on PATH");
     List<String> command =
         new ArrayList<>(
             List.of(
-                chromium.toString(),
+                chromium.orElseThrow().toString(),
                 "--headless",
                 "--disable-gpu",
                 "--disable-quic",
@@ -76,7 +88,7 @@ class BrowserTest {
                 "--window-size=1200,2000",
                 "--screenshot=" + dir.resolve("screen.png"),
                 "--dump-dom",
-                dir.resolve("report.html").toUri().toString()));
+                dir.resolve(page).toUri().toString()));
     if (System.getProperty("user.name").equals("root")) {
       command.add("--no-sandbox"); // Chromium will not start as root without it.
     }
@@ -91,6 +103,7 @@ class BrowserTest {
     } finally {
       browser.destroyForcibly();
     }
+    return Jsoup.parse(dir.resolve("dom.html"));
   }
 
   /** Counts the pixels of a colour, allowing for rounding in blends. */

@@ -6,7 +6,6 @@ import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.report.RunFigures;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class CampaignIngredientsTest {
@@ -18,15 +17,7 @@ class CampaignIngredientsTest {
           run(4, Verdict.PASS, Map.of("common", 1L)),
           run(5, Verdict.PASS, Map.of("common", 1L)));
   private static final CampaignPage PAGE =
-      new CampaignPage(
-          "postgresql",
-          RUNS,
-          List.of(),
-          List.of(),
-          List.of("broken", "common", "merge", "rare", "undrawn"),
-          List.of(),
-          Set.of(),
-          "");
+      CampaignPage.of(RUNS, List.of("broken", "common", "merge", "rare", "undrawn"), List.of());
 
   @Test
   void failuresComeUnderTheIngredientThatTheOtherRunsLack() {
@@ -51,6 +42,8 @@ class CampaignIngredientsTest {
         List.of(),
         Map.of(),
         ingredients,
+        Map.of(),
+        null,
         0,
         0,
         0,
