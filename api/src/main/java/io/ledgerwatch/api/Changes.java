@@ -46,4 +46,21 @@ public record Changes(Longs versions, Longs keys, Values before, Values after) {
     before.add(source.before, i);
     after.add(source.after, i);
   }
+
+  /** Adds copies of the changes of another batch from one index up to another. */
+  public void addAll(Changes source, int from, int to) {
+    versions.addAll(source.versions, from, to);
+    keys.addAll(source.keys, from, to);
+    before.addAll(source.before, from, to);
+    after.addAll(source.after, from, to);
+  }
+
+  /** Whether another batch has the same changes, in the same order. */
+  public boolean same(Changes other) {
+    return equals(other)
+        || (keys.same(other.keys)
+            && versions.same(other.versions)
+            && before.same(other.before)
+            && after.same(other.after));
+  }
 }

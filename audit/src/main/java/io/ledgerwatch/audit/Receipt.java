@@ -69,7 +69,41 @@ public record Receipt(
   public static @Nullable Receipt read(Values values, int i) {
     byte[] bytes = values.array();
     int start = values.offset(i);
-    int end = start + values.length(i);
+    int length = values.length(i);
+    long spaces = ShortText.spaces(bytes, start, length);
+    return Long.bitCount(spaces) == 3
+        ? readPlain(bytes, start, start + length, spaces)
+        : read(bytes, start, start + length);
+  }
+
+  /**
+   * Whether an entry is a fence, if it is a receipt at all. This is much quicker than reading it.
+   */
+  public static boolean endsLikeAFence(Values values, int i) {
+    int length = values.length(i);
+    int end = values.offset(i) + length;
+    return length > 2 && values.array()[end - 2] == ' ' && values.array()[end - 1] == '0';
+  }
+
+  /** With its three spaces known, no number has to wait for the one before it. */
+  private static @Nullable Receipt readPlain(byte[] bytes, int start, int end, long spaces) {
+    int first = start + Long.numberOfTrailingZeros(spaces);
+    int second = start + Long.numberOfTrailingZeros(spaces & (spaces - 1));
+    int third = start + Long.SIZE - 1 - Long.numberOfLeadingZeros(spaces);
+    return plain(
+        Decimal.read(bytes, start, first),
+        Decimal.read(bytes, first + 1, second),
+        Decimal.read(bytes, second + 1, third),
+        Decimal.read(bytes, third + 1, end));
+  }
+
+  private static @Nullable Receipt plain(long sequence, long from, long to, long amount) {
+    return (sequence | from | to | amount) < 0 || (amount == 0 && from > sequence + 1)
+        ? null
+        : new Receipt(sequence, from, to, amount);
+  }
+
+  private static @Nullable Receipt read(byte[] bytes, int start, int end) {
     int first = ShortText.space(bytes, start, end);
     int second = ShortText.space(bytes, first + 1, end);
     int third = ShortText.space(bytes, second + 1, end);
@@ -85,7 +119,7 @@ public record Receipt(
       return null;
     }
     if (fourth == end) {
-      return amount == 0 && from > sequence + 1 ? null : new Receipt(sequence, from, to, amount);
+      return plain(sequence, from, to, amount);
     }
     if (amount == 0) {
       long back = Decimal.read(bytes, fourth + 1, end);

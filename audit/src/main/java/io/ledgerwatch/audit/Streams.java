@@ -42,7 +42,13 @@ public final class Streams {
 
   /** The slot of a transfer, in a ring of this many slots. */
   public static long slotKey(long stream, long sequence, int slots) {
-    return Keys.of(Keys.RECEIPTS, stream << 16 | sequence % slots);
+    return Keys.of(Keys.RECEIPTS, stream << 16 | slot(sequence, slots));
+  }
+
+  /** A run's rings are powers of two, which need no division. */
+  public static int slot(long sequence, int slots) {
+    return (int)
+        (Integer.bitCount(slots) == 1 && sequence >= 0 ? sequence & (slots - 1) : sequence % slots);
   }
 
   /** Whether a key is the slot of a sequence number in its own stream. */

@@ -22,7 +22,7 @@ public record Receipts(Longs streams, Longs sequences, Longs positions, Longs di
   /** Those of some streams, whose rings have so many slots. */
   public static Receipts of(Capture capture, long hashKey, int slots, LongPredicate streams) {
     Receipts receipts = new Receipts(1024);
-    long moved = 0;
+    Weights.Sum moved = new Weights.Sum();
     for (Changes page : capture.changes()) {
       for (int i = 0; i < page.size(); i++) {
         long key = page.keys().get(i);
@@ -34,12 +34,12 @@ public record Receipts(Longs streams, Longs sequences, Longs positions, Longs di
           receipts.positions.add(page.versions().get(i));
           int digest = receipt.digest(hashKey);
           receipts.digests.add(Streams.isSlotOf(key, receipt.sequence(), slots) ? digest : ~digest);
-          moved = Weights.move(moved, hashKey, receipt);
+          moved.move(hashKey, receipt);
         }
       }
     }
     return new Receipts(
-        receipts.streams, receipts.sequences, receipts.positions, receipts.digests, moved);
+        receipts.streams, receipts.sequences, receipts.positions, receipts.digests, moved.value());
   }
 
   /**

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2LongCounterMap;
 
 /** Adds up the pages of one piece. No row can make it throw. */
 public final class Tallier {
@@ -29,9 +29,9 @@ public final class Tallier {
 
   private final Tally.Builder rows = new Tally.Builder();
   private final Tally.Builder transfers = new Tally.Builder();
-  private final Long2LongHashMap streams = new Long2LongHashMap(0);
-  private long weight;
-  private long unreceipted;
+  private final Long2LongCounterMap streams = new Long2LongCounterMap(0);
+  private final Weights.Sum weight = new Weights.Sum();
+  private final Weights.Sum unreceipted = new Weights.Sum();
   private long surplus;
   private long placed;
   private long malformed;
@@ -89,6 +89,27 @@ public final class Tallier {
     return slices.stream().map(Tallier::result).toList();
   }
 
+  /**
+   * The fingerprint of {@link PieceTally#transfers}, if no receipt in the page is malformed. It
+   * reads no number, and so costs a small part of a tally.
+   */
+  public static long transfersFingerprint(Bank bank, Changes page) {
+    long hashKey = Hash.key(bank.seed());
+    long fingerprint = 0;
+    for (int i = 0; i < page.size(); i++) {
+      if (Keys.table(page.keys().get(i)) == Keys.RECEIPTS
+          && !Receipt.endsLikeAFence(page.after(), i)) {
+        fingerprint += transferHash(hashKey, page, i);
+      }
+    }
+    return fingerprint;
+  }
+
+  /** A receipt has only one text, so the text can stand for it. */
+  private static long transferHash(long hashKey, Changes page, int i) {
+    return Hash.mix(Hash.mix(hashKey, page.keys().get(i)), page.after(), i);
+  }
+
   /** Adds a page of account rows. */
   public void add(Rows page) {
     for (int i = 0; i < page.size(); i++) {
@@ -116,11 +137,11 @@ public final class Tallier {
 
   public PieceTally result() {
     Map<Long, Long> receipts = new HashMap<>();
-    streams.forEachLong(receipts::put);
+    streams.forEach(receipts::put);
     return new PieceTally(
         rows.build(),
-        weight,
-        unreceipted,
+        weight.value(),
+        unreceipted.value(),
         surplus,
         transfers.build(),
         placed,
@@ -139,7 +160,7 @@ public final class Tallier {
     long account = Hash.mix(hashKey, key);
     long balance = balance(key, values, i);
     rows.add(balance, Hash.mix(account, values, i));
-    weight = Weights.add(weight, account, balance);
+    weight.add(account, balance);
   }
 
   private void addChange(Changes page, int i) {
@@ -153,7 +174,7 @@ public final class Tallier {
     if (!page.after().isAbsent(i)) {
       rows.add(is, Hash.mix(account, page.after(), i));
     }
-    weight = Weights.add(weight, account, is - was);
+    weight.add(account, is - was);
     move(account, page.versions().get(i), is - was);
     surplus += bank.terms().custom() ? 0 : 1;
     if (watched.has(key)) {
@@ -175,12 +196,11 @@ public final class Tallier {
         long account = receipt.account(leg);
         move(Hash.mix(hashKey, account), position, -receipt.move(account));
       }
-      long id = Hash.mix(Hash.mix(hashKey, page.keys().get(i)), receipt.sequence());
-      long hash = receipt.hash(id);
+      long hash = transferHash(hashKey, page, i);
       transfers.add(receipt.amount(), hash);
       placed += Hash.mix(hash, position);
       long stream = Streams.ofSlotKey(page.keys().get(i));
-      streams.put(stream, streams.get(stream) + 1);
+      streams.addAndGet(stream, 1);
     }
   }
 
@@ -193,7 +213,7 @@ public final class Tallier {
   }
 
   private void move(long account, long position, long amount) {
-    unreceipted = Weights.add(unreceipted, Hash.mix(account, position), amount);
+    unreceipted.add(Hash.mix(account, position), amount);
   }
 
   private long balance(long account, Values values, int i) {

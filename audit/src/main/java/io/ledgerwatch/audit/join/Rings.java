@@ -32,7 +32,7 @@ final class Rings {
   /** Takes a committed transfer. One of a gap may come after a later one of its slot. */
   void commit(long stream, long sequence) {
     long[] ring = ring(stream);
-    int slot = (int) (sequence % size);
+    int slot = Streams.slot(sequence, size);
     long was = ring[slot];
     if (was == UNSEEN) {
       blind += Hash.mix(Hash.mix(hashKey, stream), sequence);

@@ -49,6 +49,19 @@ class TallierTest {
   }
 
   @Test
+  void theQuickFingerprintOfTransfersIsTheTallysAndLeavesFencesOut() {
+    Changes page = transfer(5, "97", "104");
+    long alone = Tallier.transfersFingerprint(BANK, page);
+    page.add(6, SLOT + 1, null, bytes("1 0 0 0"));
+    assertThat(Tallier.transfersFingerprint(BANK, page)).isEqualTo(alone);
+    page.add(7, SLOT + 2, null, bytes("2 0 1 10"));
+
+    assertThat(Tallier.transfersFingerprint(BANK, page))
+        .isEqualTo(history(page).transfers().fingerprint())
+        .isNotEqualTo(alone);
+  }
+
+  @Test
   void rewriteOfTheSameBalanceNeedsReceiptToo() {
     Changes edit = new Changes(1);
     edit.add(5, 2, bytes("100"), bytes("100"));

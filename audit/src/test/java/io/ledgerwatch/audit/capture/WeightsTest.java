@@ -58,4 +58,20 @@ class WeightsTest {
             : random.nextLong() >>> random.nextInt(1, 64);
     return random.nextBoolean() ? size : -size;
   }
+
+  @Test
+  void aSumThatIsReducedAtTheEndIsTheSumThatIsReducedAtEachStep() {
+    SplittableRandom random = new SplittableRandom(1);
+    Weights.Sum late = new Weights.Sum();
+    long early = 0;
+    for (int i = 0; i < 100_000; i++) {
+      long hash = random.nextLong();
+      long amount = random.nextLong() >> random.nextInt(1, Long.SIZE);
+
+      late.add(hash, amount);
+      early = Weights.add(early, hash, amount);
+
+      assertThat(late.value()).isEqualTo(early);
+    }
+  }
 }

@@ -1,13 +1,10 @@
 package io.ledgerwatch.harness.capture;
 
-import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import java.lang.ref.WeakReference;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,27 +45,6 @@ final class EqualHistories {
   private static boolean same(Capture one, Capture other) {
     return one.changes().size() == other.changes().size()
         && IntStream.range(0, one.changes().size())
-            .allMatch(page -> same(one.changes().get(page), other.changes().get(page)));
-  }
-
-  private static boolean same(Changes one, Changes other) {
-    if (one.size() != other.size()) {
-      return false;
-    }
-    long differing = 0;
-    for (int i = 0; i < one.size(); i++) {
-      differing |= one.keys().get(i) ^ other.keys().get(i);
-      differing |= one.versions().get(i) ^ other.versions().get(i);
-    }
-    return differing == 0 && same(one.before(), other.before()) && same(one.after(), other.after());
-  }
-
-  private static boolean same(Values one, Values other) {
-    for (int i = 0; i < one.size(); i++) {
-      if (one.offset(i) != other.offset(i) || one.isAbsent(i) != other.isAbsent(i)) {
-        return false;
-      }
-    }
-    return Arrays.equals(one.array(), 0, one.byteCount(), other.array(), 0, other.byteCount());
+            .allMatch(page -> one.changes().get(page).same(other.changes().get(page)));
   }
 }

@@ -20,8 +20,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -241,9 +239,13 @@ final class ListTallies {
   }
 
   private ListedSums sums(List<Changes> pages, boolean allAccounts) {
+    if (!allAccounts) {
+      return new ListedSums(
+          pages.stream().mapToLong(page -> Tallier.transfersFingerprint(bank, page)).sum(), null);
+    }
     Tallier tallier = new Tallier(bank);
     pages.forEach(tallier::add);
-    return ListedSums.of(tallier.result(), allAccounts);
+    return ListedSums.of(tallier.result(), true);
   }
 
   private static boolean hasAll(List<Changes> pages, List<Changes> wanted) {
@@ -276,13 +278,26 @@ final class ListTallies {
   }
 
   private static Changes between(Changes page, long after, long through) {
-    IntPredicate within = i -> page.versions().get(i) > after && page.versions().get(i) <= through;
-    if (IntStream.range(0, page.size()).allMatch(within)) {
-      return page;
+    Changes some = new Changes(0);
+    for (int from = 0, to; from < page.size(); from = to + 1) {
+      to = endOfRun(page, from, after, through);
+      if (to - from == page.size()) {
+        return page;
+      } else if (to > from) {
+        some.addAll(page, from, to);
+      }
     }
-    Changes some = new Changes(16);
-    IntStream.range(0, page.size()).filter(within).forEach(i -> some.add(page, i));
     return some;
+  }
+
+  private static int endOfRun(Changes page, int from, long after, long through) {
+    int to = from;
+    while (to < page.size()
+        && page.versions().get(to) > after
+        && page.versions().get(to) <= through) {
+      to++;
+    }
+    return to;
   }
 
   private static List<String> tokens(CopyState state) {

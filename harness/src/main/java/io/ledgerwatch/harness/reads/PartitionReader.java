@@ -3,7 +3,6 @@ package io.ledgerwatch.harness.reads;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -79,7 +78,7 @@ final class PartitionReader {
       List<Changes> pages, long after, long through, boolean all, Consumer<Boolean> readBack) {
     if (pages.isEmpty()) {
       if (recent != null && all) {
-        recent = recent.first(FEW_ROWS, through);
+        recent = recent.last(FEW_ROWS, through);
       }
       readBack.accept(true);
       readAgain(through);
@@ -94,7 +93,7 @@ final class PartitionReader {
       }
     }
     RowSample written = RowSample.after(pages, after, through);
-    recent = written.first(FEW_ROWS, through);
+    recent = written.last(FEW_ROWS, through);
     readAt = now;
     send(written, readBack);
   }
@@ -173,14 +172,11 @@ final class PartitionReader {
   private void judge(RowSample sample, Rows rows) {
     answeredAt = loop.nanoTime();
     answered.accept(rows.size());
-    // From the end: the row that was written first is the likeliest to stay as it is.
-    for (int i = rows.size() - 1; i >= 0; i--) {
-      if (!sample.isRight(rows.values(), i)) {
-        Row read = sample.wrong(rows.values(), i);
-        suspects.suspect(new HistoryQuestion(read, sample.listedAfter(), read.position()));
-        return;
-      }
-    }
+    sample
+        .firstWrong(rows.values())
+        .ifPresent(
+            read ->
+                suspects.suspect(new HistoryQuestion(read, sample.listedAfter(), read.position())));
   }
 
   private void collected(long position) {

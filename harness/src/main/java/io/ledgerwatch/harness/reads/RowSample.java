@@ -7,7 +7,11 @@ import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.judge.Text;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -19,22 +23,48 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // The keys are passed along, never compared.
 record RowSample(long listedAfter, long position, long[] keys, @Nullable Values values) {
-  /** The rows that these changes wrote, as they are at the end. The newest come first. */
+  private static final long GOLDEN_SECTION = 0x9E3779B97F4A7C15L;
+
+  /** The rows that these changes wrote, as they are at the end. The newest come last. */
   static RowSample after(List<Changes> pages, long after, long through) {
-    int most = pages.stream().mapToInt(Changes::size).sum();
-    LongHashSet seen = new LongHashSet(2 * most);
-    Longs keys = new Longs(most);
-    Values values = new Values(most);
-    for (int p = pages.size() - 1; p >= 0; p--) {
-      Changes page = pages.get(p);
-      for (int i = page.size() - 1; i >= 0; i--) {
-        if (seen.add(page.keys().get(i))) {
-          keys.add(page.keys().get(i));
-          values.add(page.after(), i);
-        }
+    Longs written = new Longs(CopyCalls.count(pages));
+    pages.forEach(page -> written.addAll(page.keys(), 0, page.size()));
+    BitSet overwritten = overwritten(written);
+    if (overwritten.isEmpty() && pages.size() == 1) {
+      return new RowSample(after, through, written.toArray(), pages.get(0).after());
+    }
+    Longs keys = new Longs(written.size() - overwritten.cardinality());
+    Values values =
+        new Values(written.size(), pages.stream().mapToInt(page -> page.after().byteCount()).sum());
+    int first = 0;
+    for (Changes page : pages) {
+      for (int from = 0, to; from < page.size(); from = to + 1) {
+        int next = overwritten.nextSetBit(first + from);
+        to = next < 0 ? page.size() : Math.min(page.size(), next - first);
+        keys.addAll(page.keys(), from, to);
+        values.addAll(page.after(), from, to);
       }
+      first += page.size();
     }
     return new RowSample(after, through, keys.toArray(), values);
+  }
+
+  /** The places whose key comes again later. A table of places is a quarter of a set of keys. */
+  private static BitSet overwritten(Longs keys) {
+    BitSet overwritten = new BitSet(keys.size());
+    int bits = Integer.SIZE + 1 - Integer.numberOfLeadingZeros(keys.size());
+    int[] places = new int[1 << bits];
+    for (int i = 0; i < keys.size(); i++) {
+      int at = (int) ((keys.get(i) * GOLDEN_SECTION) >>> -bits);
+      while (places[at] != 0 && keys.get(places[at] - 1) != keys.get(i)) {
+        at = (at + 1) & (places.length - 1);
+      }
+      if (places[at] != 0) {
+        overwritten.set(places[at] - 1);
+      }
+      places[at] = i + 1;
+    }
+    return overwritten;
   }
 
   /** The first few rows that the first page of some changes wrote, as they were at the start. */
@@ -51,20 +81,35 @@ record RowSample(long listedAfter, long position, long[] keys, @Nullable Values 
     return new RowSample(after, after, keys.toArray(), values);
   }
 
-  /** The first few rows, at a position through which they have not changed. */
-  RowSample first(int most, long at) {
-    return new RowSample(listedAfter, at, Arrays.copyOf(keys, Math.min(most, keys.length)), values);
+  /** The last few rows, at a position through which they have not changed. */
+  RowSample last(int most, long at) {
+    int from = Math.max(0, keys.length - most);
+    Values theirs = new Values(most);
+    theirs.addAll(Objects.requireNonNull(values), from, keys.length);
+    return new RowSample(listedAfter, at, Arrays.copyOfRange(keys, from, keys.length), theirs);
   }
 
-  /** A row of an answer that is not right, beside what history says of it. */
-  Row wrong(Values answer, int row) {
-    String got = Text.of(answer, row);
+  /**
+   * The first row of an answer that is not right, beside what history says of it. The row that was
+   * written first is the likeliest to stay as it is.
+   */
+  Optional<Row> firstWrong(Values answer) {
+    if (values != null && values.same(answer)) {
+      return Optional.empty();
+    }
+    return IntStream.range(0, keys.length)
+        .filter(
+            row ->
+                !(values == null
+                    ? CopyCalls.isBalance(answer, row)
+                    : values.same(row, answer, row)))
+        .mapToObj(row -> wrong(Text.of(answer, row), row))
+        .findFirst();
+  }
+
+  private Row wrong(@Nullable String got, int row) {
     return values == null
         ? new Row(How.LATER_READ, keys[row], position, got, null)
         : new Row(How.HISTORY, keys[row], position, got, Text.of(values, row));
-  }
-
-  boolean isRight(Values answer, int row) {
-    return values == null ? CopyCalls.isBalance(answer, row) : values.same(row, answer, row);
   }
 }

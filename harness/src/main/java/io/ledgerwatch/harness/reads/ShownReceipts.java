@@ -23,7 +23,8 @@ final class ShownReceipts {
   void take(Changes page) {
     for (int i = 0; i < page.size(); i++) {
       long key = page.keys().get(i);
-      Receipt shown = Keys.table(key) == Keys.RECEIPTS ? Receipt.read(page.after(), i) : null;
+      boolean matters = Keys.table(key) == Keys.RECEIPTS && !isFollowedInItsStream(page, i);
+      Receipt shown = matters ? Receipt.read(page.after(), i) : null;
       if (shown == null) {
         continue;
       }
@@ -35,5 +36,13 @@ final class ShownReceipts {
         takenBack.accept(new TransferId(stream, shown.sequence()));
       }
     }
+  }
+
+  /** Whether it is a transfer, and the next change is another one of the same stream. */
+  private static boolean isFollowedInItsStream(Changes page, int i) {
+    return i + 1 < page.size()
+        && (page.keys().get(i) ^ page.keys().get(i + 1)) < Streams.MAX_SLOTS
+        && !Receipt.endsLikeAFence(page.after(), i)
+        && !Receipt.endsLikeAFence(page.after(), i + 1);
   }
 }

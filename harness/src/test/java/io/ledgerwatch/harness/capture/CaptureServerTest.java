@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
@@ -19,6 +20,7 @@ import io.ledgerwatch.harness.sim.engine.SimStore;
 import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.wire.CallException;
+import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
@@ -106,8 +108,10 @@ class CaptureServerTest {
     commit(Streams.id(1, 1));
     Queue<Runnable> held = new ArrayDeque<>();
     tallying = held::add;
-    Out question =
-        CaptureCalls.write(CaptureCalls.encode(WINDOW), KeyRange.ALL).unsigned(1).signed(0);
+    Out question = CaptureCalls.write(CaptureCalls.encode(WINDOW), KeyRange.ALL);
+    Longs starts = new Longs(1);
+    starts.add(0);
+    Columns.write(question, starts);
 
     for (CompletableFuture<?> answer :
         List.of(
