@@ -116,6 +116,11 @@ public class ForwardingStore implements Store {
   }
 
   @Override
+  public List<BankStatement> statements() {
+    return inner.statements();
+  }
+
+  @Override
   public List<OwnTotal> ownTotals() {
     return inner.ownTotals();
   }

@@ -17,11 +17,12 @@ public interface IngredientSupport {
   /** The launcher's way to the member that takes writes. Several threads use it at once. */
   interface Session extends AutoCloseable {
     /**
-     * Runs a shape or an upkeep job once. A spelling is only rehearsed, and then rolled back.
+     * Runs an ingredient once. A spelling or a statement is only rehearsed, and then rolled back.
      *
+     * @return false if it had nothing to do, as one of its picks gave no row
      * @throws StoreException if a statement fails
      */
-    void apply(Ingredient ingredient);
+    boolean apply(Ingredient ingredient);
 
     /** Also gives up the jobs that are under way. */
     @Override

@@ -91,7 +91,7 @@ public interface Store extends AutoCloseable {
     return false;
   }
 
-  /** For each spelling, how the transfers that this connection wrote with it have ended. */
+  /** How often this connection has used each spelling, and each statement that is not routine. */
   default Map<String, IngredientSupport.Count> spellingCounts() {
     return Map.of();
   }
@@ -128,6 +128,11 @@ public interface Store extends AutoCloseable {
 
   /** The sums that the store can make by itself: at most one for each copy, and one for none. */
   default List<OwnTotal> ownTotals() {
+    return List.of();
+  }
+
+  /** The questions whose answers must agree. A run owes each of them after its load. */
+  default List<BankStatement> statements() {
     return List.of();
   }
 

@@ -12,5 +12,7 @@ public enum Check {
   /** The plan's own. */
   QUERY,
   /** The store's own total. */
-  SUM
+  SUM,
+  /** Questions that a copy is asked in several ways. */
+  STATEMENT
 }

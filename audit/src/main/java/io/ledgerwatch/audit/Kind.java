@@ -26,7 +26,8 @@ public enum Kind {
   UNDONE_COMMIT("a committed row later went back to what it held before the commit"),
   WRONG_READ("a read gave an answer that the store itself contradicts"),
   DISPUTED_OUTCOME("the store told a worker one outcome, and the transfer's slot shows another"),
-  FAILED_CHECK("a check of the plan gave rows");
+  FAILED_CHECK("a check of the plan gave rows"),
+  WRONG_STATEMENT("two answers in one transaction differ, though they must agree");
 
   private final String meaning;
 

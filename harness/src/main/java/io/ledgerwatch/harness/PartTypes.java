@@ -20,6 +20,7 @@ import io.ledgerwatch.harness.facts.Proof;
 import io.ledgerwatch.harness.facts.RunEpochs;
 import io.ledgerwatch.harness.facts.Shown;
 import io.ledgerwatch.harness.facts.SnapshotOnly;
+import io.ledgerwatch.harness.facts.Statements;
 import io.ledgerwatch.harness.facts.Stoppages;
 import io.ledgerwatch.harness.facts.Tails;
 import io.ledgerwatch.harness.facts.Unanswered;
@@ -50,6 +51,7 @@ public final class PartTypes extends SimpleModule {
     @JsonSubTypes.Type(value = HeldChecks.class, name = "checks"),
     @JsonSubTypes.Type(value = DropCounts.class, name = "drops"),
     @JsonSubTypes.Type(value = OwnSums.class, name = "sums"),
+    @JsonSubTypes.Type(value = Statements.class, name = "statements"),
     @JsonSubTypes.Type(value = SnapshotOnly.class, name = "snapshot-only"),
     @JsonSubTypes.Type(value = Witnesses.class, name = "witnesses"),
     @JsonSubTypes.Type(value = FollowerMarks.class, name = "followers"),

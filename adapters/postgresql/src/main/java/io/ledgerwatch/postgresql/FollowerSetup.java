@@ -43,13 +43,7 @@ final class FollowerSetup {
     PostgresOptions options = PostgresOptions.of(settings.options());
     Map<String, String> decided = new HashMap<>(settings.options());
     on(settings, (server, connection) -> decide(server, connection, options, needs, decided));
-    return new StoreSettings(
-        settings.endpoints(),
-        settings.prefix(),
-        settings.owned(),
-        decided,
-        settings.settings(),
-        settings.style());
+    return settings.withOptions(decided);
   }
 
   static void claim(StoreSettings settings) {

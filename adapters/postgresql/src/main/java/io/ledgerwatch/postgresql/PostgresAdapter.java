@@ -130,12 +130,12 @@ public final class PostgresAdapter implements StoreAdapter {
 
   @Override
   public Store open(StoreSettings settings) {
-    return new PostgresStore(settings, PostgresStore.MEMBER);
+    return PostgresStore.open(settings, PostgresStore.MEMBER);
   }
 
   @Override
   public Store openFollower(StoreSettings settings) {
-    return new PostgresStore(settings, FollowerSetup.kind(settings));
+    return PostgresStore.open(settings, FollowerSetup.kind(settings));
   }
 
   @Override

@@ -14,18 +14,22 @@ import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Runs shapes and upkeep jobs on the primary. {@link SpelledSender} sends the spellings. */
+/**
+ * Runs tables, shapes and jobs. {@link SpelledSender} sends the spellings, and {@link
+ * WithStatements} asks the statements.
+ */
 final class PostgresIngredients implements IngredientSupport {
   static IngredientSql sql(SchemaNames layout) {
     return new IngredientSql(
         Map.of(
             "schema", SchemaNames.quote(layout.schema()),
+            "schema_oid",
+                "to_regnamespace(%s)"
+                    .formatted(SchemaNames.literal(SchemaNames.quote(layout.schema()))),
             "account", layout.name(SqlTable.ACCOUNT),
             "receipt", layout.name(SqlTable.RECEIPT),
             "marker", layout.name(SqlTable.MARKER)));
@@ -34,12 +38,15 @@ final class PostgresIngredients implements IngredientSupport {
   @Override
   public void validate(StoreSettings settings) {
     PostgresOptions options = PostgresOptions.of(settings.options());
-    if (options.all().text("setup").isPresent()) {
+    if (options.all().text("setup").isPresent()
+        && settings.ingredients().stream()
+            .anyMatch(one -> one.kind() != Ingredient.Kind.STATEMENT)) {
       throw new IllegalArgumentException(
           "an ingredient's statements are for Ledgerwatch's own tables, and this plan has a setup");
     }
     boolean needsProcedure =
         options.transfersApart()
+            || options.keepsJournal()
             || options.hasOwnPooler()
             || !options.waitsForEach()
             || options.all().text("batch").isPresent()
@@ -48,7 +55,7 @@ final class PostgresIngredients implements IngredientSupport {
       sql(SchemaNames.of(options, settings.prefix())).validate(ingredient);
       if (needsProcedure && ingredient.kind() == Ingredient.Kind.SPELLING) {
         throw new IllegalArgumentException(
-            "a spelling sends each transfer by itself, straight to the primary, so it does not go with a pooler, batch, wait_for or query_timeout_seconds");
+            "a spelling sends each transfer by itself, straight to the primary, so it does not go with a pooler, journal, batch, wait_for or query_timeout_seconds");
       }
     }
   }
@@ -74,48 +81,79 @@ final class PostgresIngredients implements IngredientSupport {
     private final Members members;
     private final Set<Connection> busy = ConcurrentHashMap.newKeySet();
 
+    /** Each ingredient has sessions of its own, so that what one sets does not reach another. */
+    private final Map<User, Connections> sessions = new ConcurrentHashMap<>();
+
+    private record User(String ingredient, PostgresServer server) {}
+
     OnPrimary(Members members) {
       this.members = members;
     }
 
-    /** Each time has a session of its own, so that what one job sets does not reach the next. */
     @Override
-    public void apply(Ingredient ingredient) {
-      PostgresServer primary = members.primary();
-      IngredientSql sql = sql(primary.layout());
-      // A job that waits for a lock holds up every transfer that comes after it.
-      List<String> statements = new ArrayList<>(List.of("SET lock_timeout = '1s'"));
-      if (ingredient.kind() == Ingredient.Kind.SPELLING) {
-        statements.add("BEGIN; SET LOCAL search_path = pg_catalog");
-        statements.add(
-            "INSERT INTO %s (id, balance) VALUES (0, 1), (1, 1) ON CONFLICT DO NOTHING"
-                .formatted(primary.layout().name(SqlTable.ACCOUNT)));
-        statements.addAll(sql.transfer(ingredient, IngredientSql.SAMPLE_LEGS));
-        statements.add("ROLLBACK");
-      } else {
-        statements.addAll(sql.job(ingredient));
-      }
-      try (Connections session = primary.asGuest()) {
-        session.call(connection -> run(connection, statements));
+    public boolean apply(Ingredient ingredient) {
+      PostgresServer server = members.primary();
+      Connections own =
+          sessions.computeIfAbsent(
+              new User(ingredient.name(), server),
+              user ->
+                  (ingredient.onFollower() ? LocalPostgres.asSuperuser(server) : server).asGuest());
+      Connection connection = own.take();
+      busy.add(connection);
+      boolean sound = false;
+      try {
+        boolean ran = run(connection, ingredient, server.layout());
+        sound = true;
+        return ran;
+      } catch (SQLException e) {
+        // Companions conflict all the time, and a new session would cost more than their work.
+        sound = String.valueOf(e.getSQLState()).matches("(23|40).*") && rollsBack(connection);
+        throw own.failed(e);
+      } finally {
+        busy.remove(connection);
+        own.giveBack(connection, sound);
       }
     }
 
-    private boolean run(Connection connection, List<String> statements) throws SQLException {
-      busy.add(connection);
-      try {
-        PostgresServer.limit(connection, PostgresServer.SLOW);
-        for (String statement : statements) {
+    private static boolean run(Connection connection, Ingredient ingredient, SchemaNames layout)
+        throws SQLException {
+      IngredientSql sql = sql(layout);
+      PostgresServer.limit(connection, PostgresServer.SLOW);
+      // A job that waits for a lock holds up every transfer that comes after it.
+      Sql.execute(connection, "SET lock_timeout = '1s'");
+      if (ingredient.kind() != Ingredient.Kind.SPELLING
+          && ingredient.kind() != Ingredient.Kind.STATEMENT) {
+        return sql.run(connection, ingredient);
+      }
+      Sql.execute(connection, "BEGIN; SET LOCAL search_path = pg_catalog");
+      if (ingredient.kind() == Ingredient.Kind.STATEMENT) {
+        sql.run(connection, ingredient);
+      } else {
+        Sql.execute(
+            connection,
+            "INSERT INTO %s (id, balance) VALUES (0, 1), (1, 1) ON CONFLICT DO NOTHING"
+                .formatted(layout.name(SqlTable.ACCOUNT)));
+        for (String statement : sql.transfer(ingredient, IngredientSql.SAMPLE_LEGS)) {
           Sql.execute(connection, statement);
         }
+      }
+      Sql.execute(connection, "ROLLBACK");
+      return true;
+    }
+
+    private static boolean rollsBack(Connection connection) {
+      try {
+        Sql.execute(connection, "ROLLBACK");
         return true;
-      } finally {
-        busy.remove(connection);
+      } catch (SQLException broken) {
+        return false;
       }
     }
 
     @Override
     public void close() {
       busy.forEach(Connections::abort);
+      sessions.values().forEach(Connections::close);
       members.close();
     }
   }

@@ -60,6 +60,12 @@ final class PostgresStore implements Store {
   /** Each copy has threads of its own, so one that hangs holds up no other. */
   private record Copy(PostgresServer server, Pool questions, Pool snapshots) {}
 
+  /** The store, with the statements among its ingredients. */
+  static Store open(StoreSettings settings, CopyKind kind) {
+    PostgresStore store = new PostgresStore(settings, kind);
+    return new WithStatements(store, store.members, settings.ingredients());
+  }
+
   PostgresStore(StoreSettings settings, CopyKind kind) {
     this.kind = kind;
     PostgresOptions options = PostgresOptions.of(settings.options());

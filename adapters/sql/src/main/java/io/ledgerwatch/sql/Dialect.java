@@ -87,6 +87,9 @@ public interface Dialect {
   /** How the plan's checks are run in such a transaction. */
   SqlChecks checks();
 
+  /** Fails if the transaction has used a table or an index that is newer than its snapshot. */
+  default void requireAsInSnapshot(Connection connection) throws SQLException {}
+
   /** Whether all statements in such a transaction see the same rows of a table. */
   default boolean hasSnapshots(Connection connection, SqlTable table) throws SQLException {
     return true;

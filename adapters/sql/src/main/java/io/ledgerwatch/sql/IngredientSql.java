@@ -2,11 +2,16 @@ package io.ledgerwatch.sql;
 
 import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.api.kit.Blanks;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -21,6 +26,7 @@ public record IngredientSql(Map<String, String> names) {
   /** A transfer of one unit between the first two accounts, for trying a spelling out. */
   public static final SortedMap<Long, Long> SAMPLE_LEGS = new TreeMap<>(Map.of(0L, -1L, 1L, 1L));
 
+  private static final Pattern COLUMN = Pattern.compile("(?i)\\bAS\\s+([a-z_]+)");
   private static final Pattern ENDS_TRANSACTION =
       Pattern.compile(
           "(?i)^\\s*END\\b|(^|;)\\s*(COMMIT|ABORT|PREPARE\\s+TRANSACTION|ROLLBACK(?!\\s+TO))\\b");
@@ -28,7 +34,12 @@ public record IngredientSql(Map<String, String> names) {
   /** Refuses an unknown blank, and a spelling that would part the legs from their receipt. */
   public void validate(Ingredient ingredient) {
     if (ingredient.kind() != Ingredient.Kind.SPELLING) {
-      job(ingredient);
+      Map<String, String> words = new HashMap<>(names);
+      for (String pick : ingredient.pick()) {
+        Blanks.fill(ingredient, pick, words);
+        COLUMN.matcher(pick).results().forEach(column -> words.put(column.group(1), ""));
+      }
+      ingredient.sql().forEach(text -> Blanks.fill(ingredient, text, words));
     } else if (transfer(ingredient, SAMPLE_LEGS).stream()
         .anyMatch(ENDS_TRANSACTION.asPredicate())) {
       throw new IllegalArgumentException(
@@ -37,9 +48,57 @@ public record IngredientSql(Map<String, String> names) {
     }
   }
 
-  /** The statements of a shape or an upkeep job. */
-  public List<String> job(Ingredient job) {
-    return Blanks.fill(job, names);
+  /**
+   * Runs the picks of an ingredient that is no spelling, and then its statements.
+   *
+   * @return false if a pick gave no row, so that nothing else was run
+   */
+  public boolean run(Connection connection, Ingredient job) throws SQLException {
+    Optional<List<String>> statements = statements(connection, job, names, 0);
+    for (String statement : statements.orElse(List.of())) {
+      Sql.execute(connection, statement);
+    }
+    return statements.isPresent();
+  }
+
+  /** The blanks for each row of the first pick, in random order. With no pick, there is one set. */
+  List<Map<String, String>> subjects(Connection connection, Ingredient ingredient)
+      throws SQLException {
+    return ingredient.pick().isEmpty() ? List.of(names) : picked(connection, ingredient, names, 0);
+  }
+
+  /** Runs the picks from this one on, and fills the statements. Empty if a pick gives no row. */
+  static Optional<List<String>> statements(
+      Connection connection, Ingredient ingredient, Map<String, String> words, int pick)
+      throws SQLException {
+    if (pick >= ingredient.pick().size()) {
+      return Optional.of(
+          ingredient.sql().stream().map(text -> Blanks.fill(ingredient, text, words)).toList());
+    }
+    List<Map<String, String>> rows = picked(connection, ingredient, words, pick);
+    return rows.isEmpty()
+        ? Optional.empty()
+        : statements(connection, ingredient, rows.get(0), pick + 1);
+  }
+
+  private static List<Map<String, String>> picked(
+      Connection connection, Ingredient ingredient, Map<String, String> words, int pick)
+      throws SQLException {
+    List<Map<String, String>> rows = new ArrayList<>();
+    Sql.script(
+        connection,
+        Blanks.fill(ingredient, ingredient.pick().get(pick), words),
+        row -> {
+          Map<String, String> more = new HashMap<>(words);
+          for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
+            more.put(
+                row.getMetaData().getColumnLabel(column),
+                Objects.requireNonNullElse(row.getString(column), "NULL"));
+          }
+          rows.add(more);
+        });
+    Collections.shuffle(rows);
+    return rows;
   }
 
   /**

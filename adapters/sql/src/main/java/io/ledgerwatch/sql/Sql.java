@@ -34,6 +34,28 @@ public final class Sql {
     }
   }
 
+  /** Runs text of one or more statements, hands on all their rows, and says if any was a query. */
+  public static boolean script(Connection connection, String sql, RowSink sink)
+      throws SQLException {
+    boolean queried = false;
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      for (boolean isQuery = statement.execute(sql);
+          isQuery || statement.getUpdateCount() >= 0;
+          isQuery = statement.getMoreResults()) {
+        if (isQuery) {
+          queried = true;
+          try (ResultSet rows = statement.getResultSet()) {
+            while (rows.next()) {
+              sink.take(rows);
+            }
+          }
+        }
+      }
+    }
+    return queried;
+  }
+
   /**
    * Runs a statement inside a transaction, and says whether it worked. An error whose SQLSTATE is
    * expected undoes that statement alone.

@@ -100,15 +100,19 @@ public final class SqlSnapshot implements Snapshots.Snapshot {
                 }));
   }
 
-  /** A query may be silent for long, so its shelter is renewed by the clock. */
   @Override
   public CompletableFuture<CheckRows> check(CheckQuery query) {
+    return sheltered(connection -> reads.dialect().checks().run(connection, query));
+  }
+
+  /** A query may be silent for long, so its shelter is renewed by the clock. */
+  <T> CompletableFuture<T> sheltered(Connections.Work<T> work) {
     return threads.call(
         () ->
             use(
                 connection -> {
                   try (Shelter unused = new RenewedShelter(shelters.over(connection))) {
-                    return reads.dialect().checks().run(connection, query);
+                    return work.on(connection);
                   }
                 }));
   }

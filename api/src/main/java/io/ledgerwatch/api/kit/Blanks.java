@@ -48,7 +48,7 @@ public final class Blanks {
   }
 
   /** All blanks are filled in one pass, as a name may look like one. */
-  private static String fill(Ingredient ingredient, String text, Map<String, String> words) {
+  public static String fill(Ingredient ingredient, String text, Map<String, String> words) {
     return BLANK
         .matcher(text)
         .replaceAll(

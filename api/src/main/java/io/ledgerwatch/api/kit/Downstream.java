@@ -1,5 +1,6 @@
 package io.ledgerwatch.api.kit;
 
+import io.ledgerwatch.api.BankStatement;
 import io.ledgerwatch.api.ChangeStream;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyKind;
@@ -63,6 +64,11 @@ public final class Downstream extends ForwardingStore {
   @Override
   public List<OwnTotal> ownTotals() {
     return super.ownTotals().stream().filter(one -> copies().get(0).equals(one.copy())).toList();
+  }
+
+  @Override
+  public List<BankStatement> statements() {
+    return super.statements().stream().filter(one -> copies().contains(one.copy())).toList();
   }
 
   @Override

@@ -166,6 +166,13 @@ public record Anomaly(
         remark);
   }
 
+  /** A wrong answer that names no row. With no copy, the store chose which one gave it. */
+  static Anomaly ofAnAnswer(Kind kind, @Nullable String copy, long after, long through) {
+    List<String> copies = Stream.ofNullable(copy).toList();
+    return new Anomaly(
+        kind, copies, copies, Blame.UNPROVEN, null, after, through, List.of(), List.of(), null, "");
+  }
+
   /** An anomaly of one copy that lies between two positions, with no commit to blame. */
   static Anomaly between(
       Kind kind,

@@ -52,8 +52,7 @@ public final class Grouping {
     return FailedChecks.entries(
         judge,
         filings,
-        others ->
-            SumRule.entries(judge.setting(), others, rest -> replayable(judge, rest, coverage)));
+        others -> StatementRule.entries(judge, others, rest -> replayable(judge, rest, coverage)));
   }
 
   /** Exhibits that only another entry's hold together are parted, as a replay would part them. */

@@ -18,6 +18,7 @@ import io.ledgerwatch.audit.exhibit.Retraction;
 import io.ledgerwatch.audit.exhibit.RowExhibit;
 import io.ledgerwatch.audit.exhibit.ShardLossExhibit;
 import io.ledgerwatch.audit.exhibit.SlotsExhibit;
+import io.ledgerwatch.audit.exhibit.StatementExhibit;
 import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.exhibit.StoredRowExhibit;
 import io.ledgerwatch.audit.exhibit.SumExhibit;
@@ -67,7 +68,9 @@ public final class Judge {
     } else if (exhibit instanceof Retraction retraction) {
       return ReadRule.anomalies(retraction);
     } else if (exhibit instanceof SumExhibit sum) {
-      return SumRule.anomalies(setting.bank(), sum);
+      return StatementRule.anomalies(setting.bank(), sum);
+    } else if (exhibit instanceof StatementExhibit statement) {
+      return StatementRule.anomalies(statement);
     } else if (exhibit instanceof CopyStateMismatch remains) {
       return CopyStateRule.anomalies(setting.bank(), remains);
     } else if (exhibit instanceof BranchExhibit branch) {

@@ -221,9 +221,8 @@ public final class Campaign {
   }
 
   private void runSeed(long seed, CampaignFolder out) throws IOException, InterruptedException {
-    RunProcess run =
-        new RunProcess(
-            out.dir(), "seed-" + seed, draw.plan(ingredients.plan(seed), seed, electorate.known()));
+    Plan plan = draw.plan(ingredients.plan(seed), seed, electorate.known());
+    RunProcess run = new RunProcess(out.dir(), "seed-" + seed, plan);
     Duration startedAfter = clock.elapsed();
     synchronized (this) {
       running.add(run);
@@ -255,6 +254,7 @@ public final class Campaign {
     if (result.verdict() == Verdict.FAIL) {
       failed = true;
     }
+    ingredients.learn(plan, result.verdict() == Verdict.FAIL);
     report.ifPresent(
         one -> electorate.learn(result.elections(), one.faults(), one.story().leaders()));
     if (result.exitStatus() == 0 && !settings.keep) {

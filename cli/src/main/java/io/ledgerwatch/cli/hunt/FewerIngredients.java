@@ -4,8 +4,10 @@ import io.ledgerwatch.api.Ingredient.Kind;
 import io.ledgerwatch.cli.plan.IngredientDefinition;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import tools.jackson.core.JsonPointer;
@@ -51,15 +53,23 @@ final class FewerIngredients {
    * need stay, since the plan itself may have set those.
    */
   private static Plan without(Plan plan, List<IngredientDefinition> cut) {
-    List<IngredientDefinition> kept =
-        plan.store().ingredients().use().stream().filter(one -> !cut.contains(one)).toList();
+    List<IngredientDefinition> kept = new ArrayList<>(plan.store().ingredients().use());
+    kept.removeAll(cut);
+    while (kept.removeIf(one -> !names(kept).containsAll(one.requires()))) {
+      // What required a dropped ingredient goes too, and then what required that.
+    }
+    List<String> gone = new ArrayList<>(plan.store().ingredients().defined().keySet());
+    gone.removeAll(names(kept));
+    gone.removeIf(
+        name -> Objects.requireNonNull(plan.store().ingredients().defined().get(name)).always());
     ObjectNode tree = (ObjectNode) plan.toTree();
-    ObjectNode table = tree.withObjectProperty("ingredients").without(List.of("draw", "never"));
+    ObjectNode table = tree.withObjectProperty("ingredients").without("draw");
+    table
+        .withArrayProperty("never")
+        .removeIf(entry -> gone.stream().anyMatch(entry.asString()::contains));
     ArrayNode use = table.putArray("use");
     kept.forEach(one -> use.add(one.name()));
-    table
-        .withObjectProperty("define")
-        .retain(kept.stream().map(IngredientDefinition::name).toList());
+    table.withObjectProperty("define").remove(gone);
     cut.stream()
         .flatMap(
             one ->
@@ -69,6 +79,10 @@ final class FewerIngredients {
         .filter(key -> kept.stream().noneMatch(one -> one.needs().containsKey(key)))
         .forEach(key -> remove(tree, key));
     return PlanFile.of("the smaller plan", Plan.toToml(tree)).pastPlan();
+  }
+
+  private static List<String> names(List<IngredientDefinition> some) {
+    return some.stream().map(IngredientDefinition::name).toList();
   }
 
   private static void remove(ObjectNode tree, String key) {

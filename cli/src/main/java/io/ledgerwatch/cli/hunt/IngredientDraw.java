@@ -11,6 +11,8 @@ import io.ledgerwatch.cli.store.IngredientChecks;
 import io.ledgerwatch.report.Objectives;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,14 +28,13 @@ import java.util.stream.Stream;
  * reader and the adapter to say, so a seed gets only what a user could have written.
  */
 final class IngredientDraw {
-  /** Transfers take turns among them, so each still gets thousands. */
-  private static final int SPELLINGS = 6;
-
   /** One seed in this many has no spelling, and so tests the adapter's own way of writing. */
-  private static final int UNSPELLED = 8;
+  private static final int UNSPELLED = 3;
 
-  private static final int MOST_SHAPES = 6;
-  private static final int MOST_JOBS = 2;
+  /** Each further table brings a dozen sessions, so more would starve each other. */
+  private static final int MOST_TABLES = 3;
+
+  private static final int MOST_JOBS = 3;
   private static final int MOST_LONE_SETTINGS = 2;
 
   /** Ten hot accounts let few transfers through, whatever rate the plan asks for. */
@@ -42,6 +43,15 @@ final class IngredientDraw {
   /** An ingredient's bug strikes within seconds, so many short seeds find more than a few long. */
   private static final String DURATION = "15s";
 
+  /** However often an ingredient has failed, it is still drawn this much of its usual share. */
+  private static final double LEAST_CHANCE = 0.1;
+
+  /** No ingredient has this name. */
+  private static final String EVERY_RUN = "";
+
+  private final Map<String, Integer> passes = new HashMap<>();
+  private final Map<String, Integer> failures = new HashMap<>();
+  private final Map<String, IngredientDefinition> known;
   private final PlanFile file;
   private final Plan base;
   private final Ingredients given;
@@ -53,9 +63,11 @@ final class IngredientDraw {
     this.file = file;
     base = file.plan();
     given = base.store().ingredients();
+    known = given.known(base.store().kind());
 
-    for (IngredientDefinition one : given.known(base.store().kind()).values()) {
-      if (!given.names().contains(one.name())) {
+    for (IngredientDefinition one : known.values()) {
+      boolean comesAlong = one.always() && !one.requires().isEmpty();
+      if (!given.names().contains(one.name()) && !comesAlong) {
         whyNot(one)
             .ifPresentOrElse(
                 why -> leftOut.computeIfAbsent(why, none -> new ArrayList<>()).add(one.name()),
@@ -81,7 +93,11 @@ final class IngredientDraw {
         .toList();
   }
 
-  /** The groups come first, so that no spelling decides the isolation level or the bank's size. */
+  /**
+   * The groups come first, so that no spelling decides the isolation level or the bank's size. Of
+   * the cheap kinds a seed takes a share that it draws too: sparse seeds give each ingredient many
+   * turns, and dense ones try many pairs.
+   */
   Plan plan(long seed) {
     Random random = new Random(new SplittableRandom(seed).split().nextLong());
     List<String> use = new ArrayList<>(given.names());
@@ -90,17 +106,45 @@ final class IngredientDraw {
         .filter(group -> !group.isEmpty())
         .distinct()
         .forEach(group -> add(use, 1, one -> one.group().equals(group), random));
+    add(use, random.nextInt(MOST_TABLES + 1), is(Kind.TABLE), random);
     boolean spelled =
-        random.nextInt(UNSPELLED) > 0 && given.use().stream().noneMatch(is(Kind.SPELLING));
-    add(use, spelled ? SPELLINGS : 0, is(Kind.SPELLING), random);
-    add(use, random.nextInt(MOST_SHAPES + 1), is(Kind.SHAPE), random);
+        random.nextInt(UNSPELLED) > 0
+            && given.use().stream().noneMatch(one -> one.kind() == Kind.SPELLING);
+    addShare(use, spelled ? random.nextDouble(0.15, 0.85) : 0, is(Kind.SPELLING), random);
+    addShare(use, random.nextDouble(0.85), is(Kind.SHAPE), random);
+    addShare(use, random.nextDouble(0.5), is(Kind.STATEMENT).or(is(Kind.COMPANION)), random);
     add(use, random.nextInt(MOST_JOBS + 1), is(Kind.UPKEEP), random);
     add(
         use,
         random.nextInt(MOST_LONE_SETTINGS + 1),
         is(Kind.SETTING).and(one -> one.group().isEmpty()),
         random);
+    addShare(
+        use,
+        random.nextDouble(0.4, 0.9),
+        one -> !one.requires().isEmpty() && (spelled || one.kind() != Kind.SPELLING),
+        random);
     return use.equals(given.names()) ? base : fitted(using(use)).plan();
+  }
+
+  /** Takes note of how a seed has ended. */
+  synchronized void learn(Plan plan, boolean failed) {
+    Stream.concat(Stream.of(EVERY_RUN), plan.store().ingredients().names().stream())
+        .forEach(name -> (failed ? failures : passes).merge(name, 1, Integer::sum));
+  }
+
+  /**
+   * A failure ends its run, and so hides what else that run would have shown. So an ingredient with
+   * which runs pass less often than others is drawn less often from then on.
+   */
+  private synchronized double chance(IngredientDefinition one) {
+    double share = passRate(one.name()) / passRate(EVERY_RUN);
+    return one.group().isEmpty() ? Math.max(LEAST_CHANCE, Math.min(1, Math.pow(share, 3))) : 1;
+  }
+
+  private double passRate(String name) {
+    double passed = passes.getOrDefault(name, 0) + 1.0;
+    return passed / (passed + failures.getOrDefault(name, 0));
   }
 
   private PlanFile fitted(PlanFile drawn) {
@@ -113,15 +157,44 @@ final class IngredientDraw {
     return (timed ? drawn : drawn.set("duration=" + DURATION)).set("pass.min_load=" + minLoad);
   }
 
+  /** Those that require another are drawn last, whatever their kind. */
   private static Predicate<IngredientDefinition> is(Kind kind) {
-    return one -> one.kind() == kind;
+    return one -> one.kind() == kind && one.requires().isEmpty();
+  }
+
+  /** What requires fewer comes first, so that a shape can be followed by what is made for it. */
+  private void addShare(
+      List<String> use, double share, Predicate<IngredientDefinition> from, Random random) {
+    List<IngredientDefinition> lots = new ArrayList<>(drawable.stream().filter(from).toList());
+    Collections.shuffle(lots, random);
+    lots.sort(Comparator.comparingInt(one -> required(one).size()));
+    for (IngredientDefinition one : lots) {
+      if (random.nextDouble() < share * chance(one)
+          && use.containsAll(one.requires())
+          && objection(use, one.name()).isEmpty()) {
+        use.add(one.name());
+      }
+    }
+  }
+
+  /** All that it requires, directly or not, apart from what the plan uses anyway. */
+  private List<String> required(IngredientDefinition one) {
+    List<String> all = new ArrayList<>(one.requires());
+    for (int i = 0; i < all.size(); i++) {
+      Stream.ofNullable(known.get(all.get(i)))
+          .flatMap(each -> each.requires().stream())
+          .filter(name -> !all.contains(name))
+          .forEach(all::add);
+    }
+    all.removeAll(given.names());
+    return all;
   }
 
   private void add(
       List<String> use, int count, Predicate<IngredientDefinition> from, Random random) {
     List<String> lots = new ArrayList<>();
     drawable.stream()
-        .filter(from)
+        .filter(from.and(one -> random.nextDouble() < chance(one)))
         .forEach(one -> lots.addAll(Collections.nCopies(one.weight(), one.name())));
     Collections.shuffle(lots, random);
     int wanted = use.size() + count;
@@ -152,14 +225,16 @@ final class IngredientDraw {
         return Optional.of("the plan's checks may count on the size of the bank");
       }
     }
-    return objection(given.names(), one.name()).or(() -> refusalOfOptions(one));
+    List<String> with = new ArrayList<>(given.names());
+    with.addAll(required(one));
+    return objection(with, one.name()).or(() -> refusalOfOptions(with, one));
   }
 
   /** It may start the server's program, so it is asked once for each ingredient, not each seed. */
-  private Optional<String> refusalOfOptions(IngredientDefinition one) {
+  private Optional<String> refusalOfOptions(List<String> with, IngredientDefinition one) {
     try {
       if (one.needs().keySet().stream().anyMatch(key -> key.startsWith("store."))) {
-        Adapters.validate(using(given.names(), one.name()).plan(), true);
+        Adapters.validate(using(with, one.name()).plan(), true);
       }
       return Optional.empty();
     } catch (UsageException refused) {
@@ -169,7 +244,8 @@ final class IngredientDraw {
 
   private Optional<String> objection(List<String> use, String added) {
     List<String> all = Stream.concat(use.stream(), Stream.of(added)).toList();
-    if (given.never().stream().anyMatch(names -> names.contains(added) && all.containsAll(names))) {
+    if (given.never().stream()
+        .anyMatch(names -> all.containsAll(names) && !given.names().containsAll(names))) {
       return Optional.of("ingredients.never forbids it");
     }
     try {

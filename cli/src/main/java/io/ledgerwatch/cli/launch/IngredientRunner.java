@@ -4,6 +4,7 @@ import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.api.IngredientSupport;
 import io.ledgerwatch.api.IngredientSupport.Count;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.SpellingCounts;
@@ -19,25 +20,36 @@ import io.ledgerwatch.wire.Threads;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
-/** Applies a run's shapes, repeats its upkeep jobs during the load, and counts what has worked. */
+/**
+ * Applies a run's tables and shapes, repeats its jobs during the load, and counts what has worked.
+ */
 final class IngredientRunner implements AutoCloseable {
+  private static final List<Ingredient.Kind> BEFORE_THE_LOAD =
+      List.of(
+          Ingredient.Kind.TABLE,
+          Ingredient.Kind.SHAPE,
+          Ingredient.Kind.SPELLING,
+          Ingredient.Kind.STATEMENT);
+
   private final Plan plan;
   private final List<IngredientDefinition> use;
   private final Map<String, Count> upkeep = new ConcurrentHashMap<>();
   private final ScheduledExecutorService jobs;
-  private IngredientSupport.@Nullable Session session;
+  private final List<IngredientSupport.Session> sessions = new CopyOnWriteArrayList<>();
   private volatile boolean loading;
   private volatile boolean hasCommitted;
 
   IngredientRunner(Plan plan) {
     this.plan = plan;
-    use = plan.store().ingredients().use();
-    jobs = Executors.newScheduledThreadPool(use.size(), Threads.daemons("upkeep"));
+    use = plan.store().ingredients().drawnIn(plan.store().kind());
+    jobs =
+        Executors.newScheduledThreadPool(
+            use.stream().mapToInt(IngredientDefinition::sessions).sum(), Threads.daemons("upkeep"));
   }
 
   /** Follows the run, since upkeep is for the time of load alone. */
@@ -49,16 +61,14 @@ final class IngredientRunner implements AutoCloseable {
   /** Comes after the claim and before any node starts. It refuses SQL that the store refuses. */
   void start(RunStore store) {
     new IngredientChecks().requireRelease(plan.store());
-    if (store.settings().ingredients().isEmpty()) {
+    if (store.settings().ingredients().stream().allMatch(Ingredient::routine)) {
       return;
     }
-    IngredientSupport.Session opened =
-        store.adapter().ingredients().orElseThrow().open(store.settings());
-    session = opened;
-    for (Ingredient.Kind kind : List.of(Ingredient.Kind.SHAPE, Ingredient.Kind.SPELLING)) {
+    IngredientSupport.Session opened = open(store, store.settings());
+    for (Ingredient.Kind kind : BEFORE_THE_LOAD) {
       for (Ingredient one : store.settings().ingredients()) {
         try {
-          if (one.kind() == kind) {
+          if (one.kind() == kind && !one.routine()) {
             opened.apply(one);
           }
         } catch (StoreException e) {
@@ -67,10 +77,16 @@ final class IngredientRunner implements AutoCloseable {
         }
       }
     }
-    for (IngredientDefinition job : ofKind(Ingredient.Kind.UPKEEP)) {
-      long rest = job.rest().toMillis();
-      var unused =
-          jobs.scheduleWithFixedDelay(() -> once(opened, job), rest, rest, TimeUnit.MILLISECONDS);
+    for (Ingredient.Kind kind : List.of(Ingredient.Kind.COMPANION, Ingredient.Kind.UPKEEP)) {
+      for (IngredientDefinition job : ofKind(kind)) {
+        long rest = job.rest().toMillis();
+        IngredientSupport.Session on =
+            job.ingredient().onFollower() ? open(store, follower(store, job)) : opened;
+        for (int i = 0; i < job.sessions(); i++) {
+          var unused =
+              jobs.scheduleWithFixedDelay(() -> once(on, job), rest, rest, TimeUnit.MILLISECONDS);
+        }
+      }
     }
   }
 
@@ -82,9 +98,9 @@ final class IngredientRunner implements AutoCloseable {
             one -> {
               Count count =
                   switch (one.kind()) {
-                    case SPELLING -> spellings.getOrDefault(one.name(), Count.NONE);
-                    case UPKEEP -> upkeep.getOrDefault(one.name(), Count.NONE);
-                    case SHAPE, SETTING -> hasCommitted ? Count.WORKED : Count.NONE;
+                    case SPELLING, STATEMENT -> spellings.getOrDefault(one.name(), Count.NONE);
+                    case COMPANION, UPKEEP -> upkeep.getOrDefault(one.name(), Count.NONE);
+                    case TABLE, SHAPE, SETTING -> hasCommitted ? Count.WORKED : Count.NONE;
                   };
               return new Coverage.IngredientUse(
                   one.name(),
@@ -100,9 +116,24 @@ final class IngredientRunner implements AutoCloseable {
   public void close() {
     loading = false;
     jobs.shutdownNow();
-    if (session != null) {
-      session.close();
-    }
+    sessions.forEach(IngredientSupport.Session::close);
+  }
+
+  private IngredientSupport.Session open(RunStore store, StoreSettings settings) {
+    IngredientSupport.Session session = store.adapter().ingredients().orElseThrow().open(settings);
+    sessions.add(session);
+    return session;
+  }
+
+  private static StoreSettings follower(RunStore store, IngredientDefinition job) {
+    return store
+        .follower()
+        .orElseThrow(
+            () ->
+                new UsageException(
+                    "ingredients.use: \"%s\" needs a throwaway cluster with a follower"
+                        .formatted(job.name())))
+        .settings();
   }
 
   private List<IngredientDefinition> ofKind(Ingredient.Kind kind) {
@@ -113,8 +144,8 @@ final class IngredientRunner implements AutoCloseable {
   private void once(IngredientSupport.Session on, IngredientDefinition job) {
     if (loading) {
       try {
-        on.apply(job.ingredient());
-        upkeep.merge(job.name(), Count.WORKED, Count::plus);
+        upkeep.merge(
+            job.name(), on.apply(job.ingredient()) ? Count.WORKED : Count.NONE, Count::plus);
       } catch (StoreException e) {
         upkeep.merge(job.name(), Count.failure(String.valueOf(e.getMessage())), Count::plus);
       }

@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.node;
 
 import io.ledgerwatch.api.AbandonedLogs;
+import io.ledgerwatch.api.BankStatement;
 import io.ledgerwatch.api.ChangeStream;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CheckQuery;
@@ -126,6 +127,13 @@ final class CutOffStore extends ForwardingStore {
   public List<OwnTotal> ownTotals() {
     return super.ownTotals().stream()
         .map(one -> new OwnTotal(one.copy(), unwanted -> call(() -> one.query().ask(unwanted))))
+        .toList();
+  }
+
+  @Override
+  public List<BankStatement> statements() {
+    return super.statements().stream()
+        .map(one -> one.askedBy((each, unwanted) -> call(() -> one.query().ask(each, unwanted))))
         .toList();
   }
 

@@ -106,19 +106,14 @@ public final class NodeMain {
         store -> CutOffStore.whenever(store, () -> cuts.hides(members));
     Optional<String> mark = fleetRun.map(Identity::run).or(() -> RunFolder.read(folder.claimed()));
     UnaryOperator<Store> leased =
-        store -> {
-          if (role == Node.Role.WORKER && !wiring.settings().ingredients().isEmpty()) {
-            own(new ThreadLoop("spellings"))
-                .every(Duration.ofMillis(250), () -> SpellingCounts.write(folder, store));
-          }
-          return fleetRun.map(run -> leased(store, wiring, run)).orElse(store);
-        };
+        store -> fleetRun.map(run -> leased(store, wiring, run)).orElse(store);
     return switch (role) {
       case WORKER, LOG, AUDITOR ->
           HarnessNode.start(
               wiring.spec(),
               network,
-              own(connection.openHarnessStore(leased, partitioned, mark.isPresent())),
+              counted(
+                  own(connection.openHarnessStore(leased, partitioned, mark.isPresent())), wiring),
               data,
               new TenthsFile(folder.tenths(name)),
               mark.map(RunMark::epochs).orElse(EpochRange.ALL));
@@ -137,6 +132,14 @@ public final class NodeMain {
       case STORAGE, READER, FOLLOWER -> 1;
       default -> wiring.networkThreads();
     };
+  }
+
+  private Store counted(Store store, Wiring wiring) {
+    if (wiring.settings().ingredients().stream().anyMatch(one -> !one.routine())) {
+      own(new ThreadLoop("spellings"))
+          .every(Duration.ofMillis(250), () -> SpellingCounts.write(folder, store));
+    }
+    return store;
   }
 
   private Store leased(Store store, Wiring wiring, Identity run) {

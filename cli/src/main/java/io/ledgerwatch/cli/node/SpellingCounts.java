@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.type.TypeReference;
 
-/** The files in which each life of a worker node says how often each spelling has committed. */
+/** The files in which each life of a node says how often each spelling or statement has worked. */
 public final class SpellingCounts {
   private static final Logger LOG = LoggerFactory.getLogger(SpellingCounts.class);
   private static final TypeReference<Map<String, Count>> BY_NAME = new TypeReference<>() {};

@@ -3,11 +3,13 @@ package io.ledgerwatch.cli.node;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.ledgerwatch.api.BankStatement;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyKind.History;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.Drops;
 import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.IngredientSupport.Count;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.api.OwnTotal;
@@ -18,6 +20,7 @@ import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.cli.plan.Follower;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +113,24 @@ final class WithFollower extends ForwardingStore {
   public Optional<Snapshots> snapshots() {
     Snapshots either = copy -> holder(copy).snapshots().orElseThrow().open(nameThere(copy));
     return store.snapshots().or(follower::snapshots).map(any -> either);
+  }
+
+  @Override
+  public Map<String, Count> spellingCounts() {
+    Map<String, Count> all = new HashMap<>(store.spellingCounts());
+    follower
+        .spellingCounts()
+        .forEach((ingredient, count) -> all.merge(ingredient, count, Count::plus));
+    return all;
+  }
+
+  @Override
+  public List<BankStatement> statements() {
+    Stream<BankStatement> its =
+        follower.statements().stream()
+            .filter(one -> own.equals(one.copy()))
+            .map(one -> new BankStatement(one.name(), name, one.routine(), one.query()));
+    return Stream.concat(store.statements().stream(), its).toList();
   }
 
   @Override

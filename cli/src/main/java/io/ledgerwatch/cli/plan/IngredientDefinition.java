@@ -15,8 +15,11 @@ import tools.jackson.databind.node.ObjectNode;
  * One ingredient as its file describes it. docs/ingredients.md explains each key.
  *
  * @param needs for keys of the plan, the values at which it is safe; the first is the default
+ * @param requires the ingredients that a run must have too
+ * @param always whether every run that has those gets it, with no draw
+ * @param sessions how many repeat a companion at once
  * @param group empty, or the name of settings from which a seed draws exactly one
- * @param rest between two runs of an upkeep job
+ * @param rest between two runs of an upkeep job or a companion
  * @param ownCluster whether it leaves nothing behind, and so may run on a team's own cluster
  * @param preparation what a spelling or a job has run once before the load, as a shape is
  * @param neverWith the names of the ingredients that it does not go with
@@ -26,6 +29,9 @@ public record IngredientDefinition(
     Ingredient ingredient,
     Release leastRelease,
     Map<String, List<String>> needs,
+    List<String> requires,
+    boolean always,
+    int sessions,
     String group,
     int weight,
     Duration rest,
@@ -50,6 +56,11 @@ public record IngredientDefinition(
                 "manual",
                 "least_release",
                 "needs",
+                "requires",
+                "always",
+                "sessions",
+                "on",
+                "pick",
                 "sql",
                 "prepare",
                 "never_with",
@@ -61,14 +72,26 @@ public record IngredientDefinition(
     Ingredient.Kind kind = table.choice("kind", List.of(Ingredient.Kind.values()), Spelling::word);
     List<String> sql = table.texts("sql");
     if (kind == Ingredient.Kind.SETTING) {
-      table.require("needs").forbid("a setting has no statements", "sql", "prepare", "own_cluster");
+      table
+          .require("needs")
+          .forbid("a setting has no statements", "pick", "sql", "prepare", "own_cluster", "always");
     } else if (sql.isEmpty()) {
       throw table.error("sql", "is missing; give a list of statements");
     } else {
       table.forbid("is for a setting", "group");
     }
-    if (kind != Ingredient.Kind.UPKEEP) {
-      table.forbid("is for an upkeep job", "rest");
+    boolean companion = kind == Ingredient.Kind.COMPANION;
+    if (kind != Ingredient.Kind.UPKEEP && !companion) {
+      table.forbid("is for an upkeep job or a companion", "rest", "sessions", "on");
+    }
+    if (kind == Ingredient.Kind.SPELLING) {
+      table.forbid("is not for a spelling", "pick", "always");
+    }
+    if (table.flag("always", false)) {
+      table.forbid("does not go with always", "needs", "least_release");
+    }
+    if (table.flag("always", false) && kind != Ingredient.Kind.STATEMENT) {
+      table.require("requires");
     }
     List<String> prepare = table.texts("prepare");
     if (!prepare.isEmpty()) {
@@ -80,13 +103,23 @@ public record IngredientDefinition(
     }
     table.text("manual", "");
     return new IngredientDefinition(
-        new Ingredient(name, kind, sql),
+        new Ingredient(
+            name,
+            kind,
+            table.texts("pick"),
+            sql,
+            table.has("on")
+                && table.choice("on", List.of("primary", "follower")).equals("follower"),
+            false),
         Release.in(table.text("least_release", "0") + ".0")
             .orElseThrow(() -> table.expected("least_release", "a release such as \"17\"")),
         needs,
+        table.texts("requires"),
+        table.flag("always", false),
+        table.count("sessions", companion ? 2 : 1, 1, 16),
         table.text("group", ""),
         table.count("weight", 1, 1, 100),
-        table.time("rest", Duration.ofSeconds(1), Duration.ofMillis(10)),
+        table.time("rest", Duration.ofMillis(companion ? 5 : 1000), Duration.ofMillis(1)),
         table.flag("own_cluster", kind == Ingredient.Kind.SETTING),
         Optional.of(new Ingredient(name, Ingredient.Kind.SHAPE, prepare))
             .filter(any -> !prepare.isEmpty()),

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 
 /** Reads {@code [ingredients]}, the files that it names, and the bundled files. */
 final class IngredientReader {
@@ -23,6 +24,9 @@ final class IngredientReader {
           "mariadb", List.of("bank", "innodb"),
           "etcd", List.of("bank"),
           "mongodb", List.of("bank"));
+
+  /** The table of a file that names pieces of SQL which its ingredients share. */
+  private static final String PHRASES = "phrases";
 
   private IngredientReader() {}
 
@@ -56,6 +60,11 @@ final class IngredientReader {
               "use", "\"%s\" does not go with \"%s\"".formatted(one.name(), other.name()));
         }
       }
+      if (!table.texts("use").containsAll(one.requires())) {
+        throw table.error(
+            "use",
+            "\"%s\" requires %s too".formatted(one.name(), String.join(" and ", one.requires())));
+      }
       if (!one.ownCluster() && !root.table("store").texts("endpoints").isEmpty()) {
         throw table.error(
             "use",
@@ -81,15 +90,44 @@ final class IngredientReader {
                               each ->
                                   "ingredients/%s/%s.toml".formatted(folder, Spelling.word(each))))
               .filter(name -> PlanFile.class.getResource(name) != null)
-              .forEach(name -> all.putAll(all(PlanFile.of(name, PlanFile.resource(name)).root())));
+              .forEach(name -> all.putAll(resource(name)));
           return all;
         });
   }
 
+  /** A bundled file can list further ones in its folder. */
+  private static Map<String, IngredientDefinition> resource(String name) {
+    PlanTable table = PlanFile.of(name, PlanFile.resource(name)).root();
+    if (!table.has("files")) {
+      return all(table);
+    }
+    Map<String, IngredientDefinition> all = new HashMap<>();
+    table.texts("files").forEach(file -> all.putAll(resource(name.replaceFirst("[^/]+$", file))));
+    return all;
+  }
+
   private static Map<String, IngredientDefinition> all(PlanTable table) {
     Map<String, IngredientDefinition> all = new HashMap<>();
-    table.keys().forEach(name -> all.put(name, IngredientDefinition.read(table, name)));
+    Map<String, String> phrases = table.table(PHRASES).asTexts();
+    for (String name : table.keys()) {
+      if (!name.equals(PHRASES)) {
+        List.of("pick", "sql").forEach(key -> expand(table.table(name), key, phrases));
+        all.put(name, IngredientDefinition.read(table, name));
+      }
+    }
     return all;
+  }
+
+  /** It changes the table itself, so that a plan which holds that needs no phrases. */
+  private static void expand(PlanTable ingredient, String key, Map<String, String> phrases) {
+    List<String> texts = ingredient.texts(key);
+    for (int i = 0; i < texts.size(); i++) {
+      String text = texts.get(i);
+      for (Map.Entry<String, String> phrase : phrases.entrySet()) {
+        text = text.replace("{" + phrase.getKey() + "}", phrase.getValue().strip());
+      }
+      ((ArrayNode) ingredient.value(key)).set(i, text);
+    }
   }
 
   private static List<IngredientDefinition> find(

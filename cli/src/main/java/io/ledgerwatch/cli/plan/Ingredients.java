@@ -37,12 +37,35 @@ public record Ingredients(
     return known;
   }
 
-  /** Those in use that the adapter has to run. */
-  List<Ingredient> withStatements() {
-    return use.stream()
-        .flatMap(one -> Stream.concat(one.preparation().stream(), Stream.of(one.ingredient())))
+  /** Those in use, and those that they always bring along. */
+  public List<IngredientDefinition> drawnIn(String storeKind) {
+    return Stream.concat(use.stream(), implied(storeKind).filter(one -> !one.requires().isEmpty()))
+        .toList();
+  }
+
+  /** Those that the adapter has to run, the routine statements among them. */
+  List<Ingredient> withStatements(String storeKind) {
+    return Stream.concat(
+            drawnIn(storeKind).stream()
+                .flatMap(
+                    one -> Stream.concat(one.preparation().stream(), Stream.of(one.ingredient()))),
+            implied(storeKind)
+                .filter(one -> one.requires().isEmpty())
+                .map(one -> one.ingredient().asRoutine()))
         .filter(one -> one.kind() != Ingredient.Kind.SETTING)
         .toList();
+  }
+
+  /** A follower that somebody else feeds is asked only the routine statements of its own kind. */
+  List<Ingredient> ofAFollower(String kind) {
+    return new Ingredients(List.of(), null, never, Map.of()).withStatements(kind);
+  }
+
+  private Stream<IngredientDefinition> implied(String storeKind) {
+    List<String> names = names();
+    return known(storeKind).values().stream()
+        .filter(one -> one.always() && names.containsAll(one.requires()))
+        .filter(one -> !names.contains(one.name()) && !never.contains(List.of(one.name())));
   }
 
   /** The definitions are written out, so that the plan shows its SQL and needs no other file. */

@@ -174,7 +174,7 @@ public record Plan(
     /** The same, for these members. */
     public StoreSettings settingsAt(List<String> members) {
       return new StoreSettings(members, prefix, endpoints.isEmpty(), options, serverSettings, style)
-          .withIngredients(ingredients.withStatements());
+          .withIngredients(ingredients.withStatements(kind));
     }
   }
 

@@ -157,7 +157,9 @@ final class StoreReader {
       options.putIfAbsent(
           Options.LOGIN_FROM,
           Options.FOLLOWER_LOGIN + name.toUpperCase(Locale.ROOT).replaceAll("\\W", "_"));
-      StoreSettings settings = new StoreSettings(endpoints, prefix, false, options);
+      StoreSettings settings =
+          new StoreSettings(endpoints, prefix, false, options)
+              .withIngredients(store.ingredients().ofAFollower(kind));
       Boolean ordered = table.has("ordered") ? table.flag("ordered", false) : null;
       followers.add(new Follower(name, kind, settings, ordered));
     }

@@ -16,7 +16,7 @@ public final class IngredientChecks {
 
   /** Makes the checks that need no connection. */
   public void validate(Plan.Store store) {
-    if (!store.settings().ingredients().isEmpty()) {
+    if (store.settings().ingredients().stream().anyMatch(one -> !one.routine())) {
       Adapters.telling("ingredients.use", () -> support(store).validate(store.settings()));
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +100,35 @@ class IngredientDrawTest {
             one ->
                 assertThat(names(PlanFile.of("smaller", one.toToml()).plan()))
                     .containsExactly("hot", "dear"));
+  }
+
+  @Test
+  void whatRequiresAnotherIsDrawnOnlyWithItAndIsDroppedWithIt() {
+    PlanFile file = BASE.set("ingredients.define.dear.requires=['hot']");
+
+    assertThat(plans(file))
+        .map(IngredientDrawTest::names)
+        .filteredOn(names -> names.contains("dear"))
+        .isNotEmpty()
+        .allMatch(names -> names.contains("hot"));
+    assertThat(FewerIngredients.of(file.set("ingredients.use=['hot', 'dear']").plan()))
+        .map(IngredientDrawTest::names)
+        .containsOnly(List.of(), List.of("hot"));
+  }
+
+  @Test
+  void anIngredientWhoseRunsKeepFailingIsDrawnLessOftenButStillDrawn() {
+    IngredientDraw draw = new IngredientDraw(BASE);
+    LongSupplier seedsWithIt =
+        () ->
+            LongStream.rangeClosed(1, 200)
+                .filter(seed -> names(draw.plan(seed)).contains("dear"))
+                .count();
+    long before = seedsWithIt.getAsLong();
+
+    plans(BASE).forEach(plan -> draw.learn(plan, names(plan).contains("dear")));
+
+    assertThat(seedsWithIt.getAsLong()).isBetween(1L, before / 3);
   }
 
   private static List<Plan> plans(PlanFile file) {

@@ -22,6 +22,7 @@ class IngredientsTest {
     String job = "define.ours={kind='upkeep', prepare=['first'], sql=['again']}";
 
     assertThat(ours("use=['ours'], " + job).store().settings().ingredients())
+        .filteredOn(one -> !one.routine())
         .containsExactly(
             new Ingredient("ours", Ingredient.Kind.SHAPE, List.of("first")),
             new Ingredient("ours", Ingredient.Kind.UPKEEP, List.of("again")));
@@ -40,8 +41,12 @@ class IngredientsTest {
   }
 
   @Test
-  void aPlanThatNamesNoneHasNone() {
-    assertThat(POSTGRESQL.plan().store().settings().ingredients()).isEmpty();
+  void aPlanThatNamesNoneHasOnlyTheRoutineStatementsThatItDoesNotForbid() {
+    assertThat(
+            POSTGRESQL.set("ingredients.never=['counts']").plan().store().settings().ingredients())
+        .allMatch(Ingredient::routine)
+        .extracting(Ingredient::name)
+        .containsExactly("read-twice", "totals");
     assertThat(POSTGRESQL.plan().toToml()).doesNotContain("ingredients");
   }
 
@@ -54,9 +59,19 @@ class IngredientsTest {
     assertThat(plan.store().options()).containsEntry("isolation", "serializable");
     assertThat(plan.bank().skew()).isZero();
     assertThat(plan.store().settings().ingredients())
+        .filteredOn(one -> !one.routine())
         .extracting(Ingredient::name)
         .containsExactly("read-then-write");
     assertThat(PlanFile.of("again", plan.toToml()).plan().toToml()).isEqualTo(plan.toToml());
+  }
+
+  @Test
+  void aTableBringsItsRuleAlongWithThePhrasesFilledIn() {
+    assertThat(
+            POSTGRESQL.set("ingredients.use=['entries']").plan().store().settings().ingredients())
+        .filteredOn(one -> one.name().equals("entries-are-whole"))
+        .singleElement()
+        .matches(rule -> !rule.routine() && rule.sql().get(1).startsWith("SET LOCAL"));
   }
 
   @ParameterizedTest
@@ -70,6 +85,7 @@ class IngredientsTest {
           'read-committed', 'read-then-write' | seed=1 | but it is read-committed
           'ten-accounts'    | bank.accounts=11 | needs bank.accounts = 10
           'balance-index'   | store.endpoints=['db:5432'] | needs a throwaway cluster
+          'long-notes'      | seed=1 | requires entries too
           'merj'            | seed=1 | did you mean "merge"
           'merge'           | ingredients.never=['merge + vacum'] | did you mean "vacuum"
           'merge'           | ingredients.define.x={kind='upkeep'} | x.sql: is missing
@@ -92,6 +108,7 @@ class IngredientsTest {
     Files.delete(ours);
 
     assertThat(PlanFile.of("kept", kept).plan().store().settings().ingredients())
+        .filteredOn(one -> !one.routine())
         .flatExtracting(Ingredient::sql)
         .containsExactly("VACUUM {account}");
   }

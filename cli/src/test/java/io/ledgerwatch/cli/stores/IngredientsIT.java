@@ -6,6 +6,7 @@ import io.ledgerwatch.api.Ingredient.Kind;
 import io.ledgerwatch.api.kit.Release;
 import io.ledgerwatch.cli.plan.IngredientDefinition;
 import io.ledgerwatch.cli.plan.Ingredients;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -29,6 +30,7 @@ class IngredientsIT {
     String use =
         Ingredients.NONE.known("postgresql").values().stream()
             .filter(one -> one.kind() == Kind.SPELLING || one.kind() == Kind.SHAPE)
+            .filter(one -> one.requires().isEmpty())
             .filter(one -> one.leastRelease().isBelow(new Release(16, 0, 0)))
             .map(IngredientDefinition::name)
             .collect(Collectors.joining("', '", "ingredients.use=['", "']"));
@@ -74,6 +76,31 @@ class IngredientsIT {
       assertThat(uses.at("/1/error").asString()).contains("division by zero");
       assertThat(uses.at("/2/worked").asLong()).isPositive();
       assertThat(dir.resolve("run/report.html")).content().contains("broken failed every time");
+    }
+  }
+
+  /** The index is built with a function that leaves one row out, and which is then replaced. */
+  @Test
+  void aRoutineStatementFindsAnIndexThatLacksRows() throws Exception {
+    Path file =
+        Files.writeString(
+            dir.resolve("lie.toml"),
+            """
+            [lying-index]
+            kind = "table"
+            sql = ['''
+            CREATE TABLE {schema}.line AS SELECT generate_series(1, 100) AS amount;
+            CREATE FUNCTION {schema}.same(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN nullif($1, 7); END';
+            CREATE INDEX ON {schema}.line ({schema}.same(amount));
+            CREATE OR REPLACE FUNCTION {schema}.same(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'
+            ''']
+            """);
+    String use = "ingredients={use=['lying-index'], files=['" + file + "']}";
+    try (Run run = Run.openEnded(dir, "postgresql.toml", use)) {
+      JsonNode violation = run.expectViolation();
+
+      assertThat(violation.get("kind").asString()).isEqualTo("wrong-statement");
+      assertThat(violation.get("summary").asString()).contains("ledgerwatch.line");
     }
   }
 

@@ -14,7 +14,9 @@ public enum Duty {
   /** A follower's own count of the changes that it left out. */
   DROPS,
   /** The total that the store itself gives, asked for after the load, and all before it. */
-  OWN_TOTAL;
+  OWN_TOTAL,
+  /** Each of the copy's statements, asked after the load of every subject that it has. */
+  STATEMENTS;
 
   /** Why the facts do not show this check as done on a copy. No facts at all is such a reason. */
   List<Reason> undone(String copy, Setting setting, Facts facts) {
@@ -22,6 +24,7 @@ public enum Duty {
       case HISTORY -> facts.part(HistoryCoverage.NONE).undone(copy, facts);
       case READS -> facts.part(Reading.NONE).doubts(setting, facts);
       case OWN_TOTAL -> facts.part(OwnSums.NONE).undone(copy);
+      case STATEMENTS -> facts.part(Statements.NONE).undone(copy);
       case DROPS -> facts.part(DropCounts.NONE).undone(copy, facts);
     };
   }

@@ -58,6 +58,10 @@ public record LeaderView(
         .part(OwnSums.NONE)
         .checkedThrough()
         .ifPresent(position -> checked.put(Check.SUM, position));
+    facts
+        .part(Statements.NONE)
+        .checkedThrough()
+        .ifPresent(position -> checked.put(Check.STATEMENT, position));
     return new RunState(
         leader,
         reachesStore,

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.lead;
 
+import io.ledgerwatch.api.BankStatement;
 import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.harness.RunSpec;
@@ -21,6 +22,9 @@ final class Duties {
         .merge(
             Owed.duty(
                 Duty.OWN_TOTAL, OwnTotal.promisedBy(store).stream().map(TotalWatch::name).toList()))
+        .merge(
+            Owed.duty(
+                Duty.STATEMENTS, store.statements().stream().map(BankStatement::copy).toList()))
         .merge(Owed.noPauseOver(spec.maxPause()));
   }
 }

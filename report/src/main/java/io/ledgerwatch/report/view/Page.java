@@ -141,6 +141,7 @@ public record Page(Report report) {
       case PROBE -> "What workers and auditors read, all through the run, matches the history.";
       case HEARTBEAT -> "Each heartbeat builds on the last one that was acknowledged.";
       case SUM -> "The total that the store itself gives is the bank's.";
+      case STATEMENT -> "Each statement has one answer, however a copy is asked for it.";
       case QUERY -> "The plan's own checks give no row on any member.";
     };
   }

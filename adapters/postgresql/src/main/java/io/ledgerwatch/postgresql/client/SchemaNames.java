@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -175,6 +176,27 @@ public record SchemaNames(String database, String schema, LedgerNames columns) i
       }
     }
     Sql.execute(connection, "SELECT 1; SAVEPOINT taken");
+  }
+
+  /**
+   * To an older snapshot, a table that was rewritten looks empty. A standby also lets it use an
+   * index that was built concurrently, and that lacks its rows. The catalogs are read in the
+   * snapshot.
+   */
+  @Override
+  public void requireAsInSnapshot(Connection connection) throws SQLException {
+    Optional<String> newer =
+        Sql.text(
+            connection,
+            """
+            SELECT relation::regclass::text FROM pg_locks LEFT JOIN pg_class c ON c.oid = relation
+              LEFT JOIN pg_index ON indexrelid = relation
+            WHERE pid = pg_backend_pid() AND relation >= 16384
+              AND (c.oid IS NULL OR (relkind = 'r' AND relfilenode <> pg_relation_filenode(c.oid))
+                OR (NOT indisvalid AND pg_is_in_recovery()))""");
+    if (newer.isPresent()) {
+      throw new SQLException(newer.get() + " was built or replaced after the snapshot was taken");
+    }
   }
 
   private static boolean lock(Connection connection, String tables) throws SQLException {

@@ -70,6 +70,19 @@ public final class LocalPostgres implements ConfigurableCluster {
     return Installation.find(PostgresOptions.of(settings.options())).release();
   }
 
+  /** One of its servers with the superuser's login. Only that may change a subscription. */
+  public static PostgresServer asSuperuser(PostgresServer server) {
+    return new PostgresServer(
+        server.endpoint(),
+        server.options(),
+        server.layout(),
+        server
+            .options()
+            .all()
+            .login()
+            .map(run -> new Options.Login(Configuration.SUPERUSER, run.password())));
+  }
+
   /** How long the primary must be away before another is chosen. */
   public static Duration lease(StoreSettings settings) {
     return PostgresOptions.of(settings.options())

@@ -84,17 +84,22 @@ public final class SubscriberRelay {
     }
   }
 
-  /** A message is a type, a length and a body. Replication data starts with a letter and an LSN. */
+  /**
+   * A message is a type, a length and a body. Replication data comes between the types W and Z, and
+   * starts with a letter and an LSN. Other data is a table's first copy.
+   */
   private void passDown(Socket primary, PreparedStatement flushed)
       throws IOException, SQLException, InterruptedException {
     var in = new DataInputStream(new BufferedInputStream(primary.getInputStream(), 1 << 16));
     var out = new DataOutputStream(new BufferedOutputStream(subscriber.getOutputStream(), 1 << 16));
     long safe = holds ? 0 : Long.MAX_VALUE;
+    boolean streams = false;
     while (true) {
       byte type = in.readByte();
       byte[] body = new byte[in.readInt() - Integer.BYTES];
       in.readFully(body);
-      while (type == 'd' && ByteBuffer.wrap(body).getLong(1) > safe) {
+      streams = type == 'W' || (streams && type != 'Z');
+      while (streams && type == 'd' && ByteBuffer.wrap(body).getLong(1) > safe) {
         out.flush();
         Thread.sleep(POLL_MILLIS);
         if (primary.isClosed()) {

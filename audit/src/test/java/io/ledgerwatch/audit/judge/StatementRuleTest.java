@@ -2,6 +2,7 @@ package io.ledgerwatch.audit.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.BankStatement.Answer;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
@@ -10,6 +11,7 @@ import io.ledgerwatch.audit.evidence.Evidence;
 import io.ledgerwatch.audit.evidence.Replay;
 import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.PathsExhibit;
+import io.ledgerwatch.audit.exhibit.StatementExhibit;
 import io.ledgerwatch.audit.exhibit.SumExhibit;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,7 +20,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class SumRuleTest {
+class StatementRuleTest {
   private static Exhibit sum(String copy, long accounts, String sum, long after, long through) {
     return new SumExhibit(copy, "select\033", 0, accounts, sum, after, through);
   }
@@ -60,6 +62,39 @@ class SumRuleTest {
     assertThat(List.of(found.goodThrough(), found.badAt(), found.count()))
         .containsExactly(30L, 60L, 2L);
     assertThat(found.summary()).contains("c gave 10007 in 100 accounts").endsWith("select?");
+  }
+
+  private static Exhibit stated(String name, String copy, long through, String... rows) {
+    return new StatementExhibit(
+        name,
+        copy,
+        Stream.of(rows).map(one -> new Answer("ask\n" + one + "\033", one)).toList(),
+        through);
+  }
+
+  @Test
+  void answersThatAgreeAreNoFinding() throws Exception {
+    assertThat(findings(stated("counts", "a", 50, "(7)", "(7)"), stated("none", "b", 50)))
+        .isEmpty();
+  }
+
+  @Test
+  void eachStatementWhoseAnswersDifferIsOneEntryOverAllCopies() throws Exception {
+    List<Finding> all =
+        findings(
+            stated("counts", "c", 70, "(1)", "(2)"),
+            stated("counts", "a", 50, "(7)", "(7)", "(6)"),
+            stated("totals", "b", 60, "(3)", "no row"));
+
+    assertThat(all)
+        .extracting(Finding::id)
+        .containsExactlyInAnyOrder("wrong-statement-counts", "wrong-statement-totals");
+    Finding counts = all.stream().filter(one -> one.count() == 2).findFirst().orElseThrow();
+    assertThat(counts.copies()).containsExactly("a", "c");
+    assertThat(List.of(counts.goodThrough(), counts.badAt())).containsExactly(0L, 50L);
+    assertThat(counts.summary())
+        .contains("(7), and then (6).")
+        .endsWith("the other from: ask (6)?");
   }
 
   @Test
