@@ -47,9 +47,7 @@ public record Numbering(List<Cut> cuts) {
 
   /** The changes that are still history, under their positions. */
   Changes show(Changes changes) {
-    if (cuts.isEmpty()) {
-      return changes;
-    }
+
     Changes shown = new Changes(changes.size());
     for (int i = 0; i < changes.size(); i++) {
       if (!hides(changes.versions().get(i))) {

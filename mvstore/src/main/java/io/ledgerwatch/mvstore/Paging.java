@@ -3,7 +3,6 @@ package io.ledgerwatch.mvstore;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
@@ -74,7 +73,7 @@ final class Paging {
     boolean hasMore = reply.flag();
     Out rest = request(part.range()).flag(false).unsigned(reply.unsigned()).signed(reply.signed());
     CompletableFuture<In> next = hasMore ? askChanges(part, rest) : null;
-    Changes page = Columns.changes(reply);
+    Changes page = EncodedChanges.read(reply);
     if (page.size() > 0) {
       synchronized (this) {
         pages.accept(page);

@@ -3,14 +3,13 @@ package io.ledgerwatch.mvstore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Longs;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Which node of one copy holds which keys. */
 final class Routes {
   private final List<KeyRange> partitions;
   private final List<String> nodes;
-  private final long[] starts;
+  private final Partitions finder;
   private final int[] nodeOfPartition;
 
   /** A part of a range that one node holds. */
@@ -30,7 +29,7 @@ final class Routes {
     }
     this.partitions = partitions;
     nodes = holders.stream().distinct().toList();
-    starts = partitions.stream().mapToLong(KeyRange::from).toArray();
+    finder = new Partitions(partitions);
     nodeOfPartition = holders.stream().mapToInt(nodes::indexOf).toArray();
   }
 
@@ -55,8 +54,7 @@ final class Routes {
     }
     int[] nodeOfKey = new int[keys.length];
     for (int i = 0; i < keys.length; i++) {
-      int found = Arrays.binarySearch(starts, keys[i]);
-      nodeOfKey[i] = nodeOfPartition[found >= 0 ? found : Math.max(0, -found - 2)];
+      nodeOfKey[i] = nodeOfPartition[finder.of(keys[i])];
       keysOfNode.get(nodeOfKey[i]).add(keys[i]);
     }
     return new Split(nodeOfKey, keysOfNode);

@@ -9,7 +9,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 final class Shortcuts {
   /** A walk leaves a shortcut after each so many steps. */
-  static final int SPACING = 8;
+  static final int SPACING = 32;
 
   private static final long[] NO_PLACES = {};
 

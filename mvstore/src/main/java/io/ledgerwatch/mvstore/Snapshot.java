@@ -4,133 +4,194 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Values;
+import java.util.Arrays;
 
 /**
- * Builds one answer from the rows at one version. A row that has been written since has the
- * before-image of its first later change. Each step back along a chain is a cache miss, so up to a
- * page of chains are walked side by side, which lets the processor wait for them together.
+ * Builds answers from the rows at a version, one answer at a time. A row that has been written
+ * since has the before-image of its first later change. Each step back along a chain is a cache
+ * miss, so many chains are walked side by side, which lets the processor wait for them together.
  */
 final class Snapshot {
-  private final RowPages pages;
-  private final ChangeLog log;
-  private final Shortcuts shortcuts;
-  private final ChangeLog.Cursor cursor;
-  private final long version;
+  /** How many rows are in hand at once. */
+  private static final int BATCH = 4 * RowPage.ROWS;
 
-  /** No change before this position is above the version. */
-  private final long horizon;
+  private final RowPages pages;
+  private final ChangeLog[] logs;
+  private final Shortcuts[] shortcuts;
+
+  /** For each table, the position of its first change above the version, once that is needed. */
+  private final long[] horizons = new long[ChangeLog.TABLES];
+
+  private final long[] keys = new long[BATCH];
+  private final RowPage[] pageOf = new RowPage[BATCH];
 
   /** For each row in hand that has been written since: the earliest such change found so far. */
-  private final long[] earliest = new long[RowPage.ROWS];
+  private final long[] earliest = new long[BATCH];
 
-  private final long[] candidates = new long[RowPage.ROWS];
-  private final int[] walkers = new int[RowPage.ROWS];
-  private int walking;
+  /** Those rows, and the ones among them whose chains may go on. */
+  private final int[] changed = new int[BATCH];
+
+  private final int[] walkers = new int[BATCH];
+  private final long[] candidates = new long[BATCH];
+  private long version;
   private long steps;
 
   /** Keeps the compiler from dropping loads that are made only to fill the cache. */
   @SuppressWarnings("UnusedVariable")
   private long touched;
 
-  Snapshot(RowPages pages, ChangeLog log, Shortcuts shortcuts, long version) {
-    this.shortcuts = shortcuts;
+  Snapshot(RowPages pages, ChangeLog[] logs, Shortcuts[] shortcuts) {
     this.pages = pages;
-    this.log = log;
-    this.version = version;
-    cursor = log.new Cursor();
-    horizon = log.seek(version);
+    this.logs = logs;
+    this.shortcuts = shortcuts;
   }
 
-  Rows read(Longs keys) {
-    Values values = new Values(keys.size());
-    for (int from = 0; from < keys.size(); from += RowPage.ROWS) {
-      int count = Math.min(RowPage.ROWS, keys.size() - from);
-      for (int row = 0; row < count; row++) {
-        long key = keys.get(from + row);
-        take(row, pages.reading(key), key);
-      }
-      walk();
-      for (int row = 0; row < count; row++) {
-        long key = keys.get(from + row);
-        if (earliest[row] == ChangeLog.NONE) {
-          pages.reading(key).addTo(values, key);
-        } else {
-          cursor.moveTo(earliest[row]).addBefore(values);
-        }
-      }
+  /** Begins the next answer. */
+  Snapshot at(long asked) {
+    version = asked;
+    steps = 0;
+    Arrays.fill(horizons, ChangeLog.NONE);
+    return this;
+  }
+
+  Rows read(Longs wanted) {
+    Values values = RowPages.columnFor(wanted);
+    for (int from = 0; from < wanted.size(); from += BATCH) {
+      int count = Math.min(BATCH, wanted.size() - from);
+      System.arraycopy(wanted.array(), from, keys, 0, count);
+      pages.fetch(keys, 0, count, pageOf);
+      goBack(count);
+      addValues(values, count, Integer.MAX_VALUE);
     }
-    return new Rows(version, keys, values);
+    return new Rows(version, wanted, values);
   }
 
-  Table.Scanned scan(KeyRange range) {
-    Rows rows = new Rows(version, (int) Math.min(Table.PAGE_ROWS, range.to() - range.from()));
+  /** Adds to empty columns. */
+  Table.Scanned scan(KeyRange range, Longs found, Values values) {
     long key = range.from();
     while (key < range.to()
-        && rows.size() + RowPage.ROWS <= Table.PAGE_ROWS
+        && found.size() + BATCH <= Table.PAGE_ROWS
         && steps < Table.PAGE_STEPS
-        && rows.values().byteCount() < Table.PAGE_BYTES) {
-      key = addRun(rows, pages.firstRun(key, range.to()));
-    }
-    return new Table.Scanned(rows, key);
-  }
-
-  /** Adds the rows of a run of keys within one page, and returns the key that it stopped at. */
-  private long addRun(Rows rows, KeyRange run) {
-    RowPage page = pages.reading(run.from());
-    int count = (int) (run.to() - run.from());
-    for (int row = 0; row < count; row++) {
-      take(row, page, run.from() + row);
-    }
-    walk();
-    int row = 0;
-    for (; row < count && rows.values().byteCount() < Table.PAGE_BYTES; row++) {
-      long key = run.from() + row;
-      if (earliest[row] == ChangeLog.NONE) {
-        if (page.has(key)) {
-          rows.keys().add(key);
-          page.addTo(rows.values(), key);
-        }
-      } else if (cursor.moveTo(earliest[row]).hadRow()) {
-        rows.keys().add(key);
-        cursor.addBefore(rows.values());
+        && values.byteCount() < Table.PAGE_BYTES) {
+      int count = 0;
+      while (key < range.to() && count + RowPage.ROWS <= BATCH) {
+        KeyRange run = pages.firstRun(key, range.to());
+        count = take(run, count);
+        key = run.to();
       }
+      goBack(count);
+      int first = values.size();
+      int added = addValues(values, count, Table.PAGE_BYTES);
+      addPresent(found, values, first);
+      steps += count / 2;
+      key = added < count ? keys[added] : key;
     }
-    return run.from() + row;
+    return new Table.Scanned(new Rows(version, found, values), key);
   }
 
-  private void take(int row, RowPage page, long key) {
-    earliest[row] = ChangeLog.NONE;
-    if (page.writtenAt(key) > version) {
-      // The block at the horizon may also have changes that are not above the version.
-      candidates[walking] =
-          shortcuts.from(key, horizon + ChangeLog.BLOCK_BYTES, page.lastChange(key));
-      walkers[walking++] = row;
+  /** Takes in hand a run of keys within one page, and returns how many rows are in hand. */
+  private int take(KeyRange run, int count) {
+    int end = count + (int) (run.to() - run.from());
+    Arrays.fill(pageOf, count, end, pages.reading(run.from()));
+    for (int row = count; row < end; row++) {
+      keys[row] = run.from() + row - count;
     }
+    return end;
   }
 
-  /** Takes every chain in hand back one step at a time, until each has reached the version. */
-  private void walk() {
-    for (int depth = 0; walking > 0; depth++) {
-      boolean marks = depth > 0 && depth % Shortcuts.SPACING == 0;
-      long sum = 0;
-      for (int i = 0; i < walking; i++) {
-        sum += log.touch(candidates[i]);
+  private void goBack(int count) {
+    int later = findChanged(count);
+    for (int i = 0; i < later; i++) {
+      int row = changed[i];
+      int table = ChangeLog.tableOfKey(keys[row]);
+      if (horizons[table] == ChangeLog.NONE) {
+        horizons[table] = logs[table].seek(version);
       }
-      touched = sum;
+      walkers[i] = row;
+      candidates[i] =
+          shortcuts[table].from(keys[row], horizons[table], pageOf[row].lastChange(keys[row]));
+    }
+    for (int depth = 0, walking = later; walking > 0; depth++) {
+      if (depth > 0 && depth % Shortcuts.SPACING == 0) {
+        leaveShortcuts(walking);
+      }
       steps += walking;
-      int still = 0;
-      for (int i = 0; i < walking; i++) {
-        if (cursor.moveTo(candidates[i]).version > version) {
-          earliest[walkers[i]] = candidates[i];
-          if (marks && !cursor.isFill()) {
-            shortcuts.add(cursor.key, candidates[i], log.start());
-          }
-          candidates[still] = cursor.previous();
-          walkers[still] = walkers[i];
-          still += candidates[still] >= horizon ? 1 : 0;
-        }
-      }
-      walking = still;
+      walking = stepBack(walking);
     }
+    touchBefore(later);
+  }
+
+  private int findChanged(int count) {
+    int later = 0;
+    for (int row = 0; row < count; row++) {
+      earliest[row] = ChangeLog.NONE;
+      changed[later] = row;
+      later += (int) ((version - pageOf[row].writtenAt(keys[row])) >>> 63);
+    }
+    return later;
+  }
+
+  /** Takes every chain back one step, and returns how many have yet to reach the version. */
+  private int stepBack(int walking) {
+    int still = 0;
+    for (int i = 0; i < walking; i++) {
+      long position = candidates[i];
+      int row = walkers[i];
+      int table = ChangeLog.tableOfPosition(position);
+      long previous = logs[table].previous(position);
+      earliest[row] = position;
+      candidates[still] = previous;
+      walkers[still] = row;
+      still += (int) (~(previous - horizons[table]) >>> 63);
+    }
+    return still;
+  }
+
+  private void leaveShortcuts(int walking) {
+    for (int i = 0; i < walking; i++) {
+      int table = ChangeLog.tableOfPosition(candidates[i]);
+      shortcuts[table].add(keys[walkers[i]], candidates[i], logs[table].start());
+    }
+  }
+
+  private void touchBefore(int later) {
+    long sum = 0;
+    for (int i = 0; i < later; i++) {
+      long position = earliest[changed[i]];
+      ChangeBlock block = logs[ChangeLog.tableOfPosition(position)].block(position);
+      sum += block.touchBefore(ChangeLog.row(position));
+    }
+    touched = sum;
+  }
+
+  /** Adds an entry for each row in hand until the column is so long, and returns how many. */
+  private int addValues(Values values, int count, int mostBytes) {
+    int row = 0;
+    for (; row < count && values.byteCount() < mostBytes; row++) {
+      long position = earliest[row];
+      if (position == ChangeLog.NONE) {
+        pageOf[row].addTo(values, keys[row]);
+      } else {
+        logs[ChangeLog.tableOfPosition(position)].addBefore(position, values);
+      }
+    }
+    return row;
+  }
+
+  /** Takes the absent ones out of the entries just added, and adds the keys of the others. */
+  private void addPresent(Longs found, Values values, int first) {
+    int count = values.size() - first;
+    found.extend(count);
+    long[] foundKeys = found.array();
+    int[] ends = values.ends();
+    int kept = first;
+    for (int row = 0; row < count; row++) {
+      int end = ends[first + row];
+      ends[kept] = end;
+      foundKeys[kept] = keys[row];
+      kept += ~end >>> 31;
+    }
+    found.extend(kept - first - count);
+    values.extend(kept - first - count, 0);
   }
 }

@@ -7,7 +7,10 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreException.Kind;
 import io.ledgerwatch.api.Values;
+import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Rows that can be read at any version from {@link #floor} to {@link #applied}. It keeps the
@@ -16,7 +19,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public final class Table {
   /** Few enough that the processor still has their addresses translated when they are used. */
-  public static final int PREFETCHED_ROWS = 128;
+  private static final int PREFETCHED_ROWS = 128;
 
   /** What one page of an answer may cost, which bounds both its size and the writer's wait. */
   static final int PAGE_ROWS = 32_768;
@@ -24,18 +27,20 @@ public final class Table {
   static final int PAGE_BYTES = 1 << 20;
   static final int PAGE_STEPS = 1 << 16;
 
+  private final ChangeLog[] logs =
+      IntStream.range(0, ChangeLog.TABLES).mapToObj(ChangeLog::new).toArray(ChangeLog[]::new);
+  private final Shortcuts[] shortcuts =
+      Stream.generate(Shortcuts::new).limit(ChangeLog.TABLES).toArray(Shortcuts[]::new);
+  private final RowPage[] fetched = new RowPage[PREFETCHED_ROWS];
+  private final int[] chosen = new int[ChangeBlock.ROWS];
+  private final Changes oneWrite = new Changes(1);
   private RowPages pages = new RowPages();
-  private final ChangeLog log = new ChangeLog();
-  private final Shortcuts shortcuts = new Shortcuts();
+  private Snapshot snapshot = new Snapshot(pages, logs, shortcuts);
   private long floor;
   private long applied;
   private long written;
   private long history = ThreadLocalRandom.current().nextLong();
   private long began;
-
-  /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
-  @SuppressWarnings("UnusedVariable")
-  private long fetched;
 
   /** One page of a scan, and the key to go on from, which is the range's end after the last. */
   public record Scanned(Rows rows, long nextKey) {}
@@ -67,7 +72,11 @@ public final class Table {
   }
 
   public long historyBytes() {
-    return log.bytes();
+    long bytes = 0;
+    for (ChangeLog log : logs) {
+      bytes += log.bytes();
+    }
+    return bytes;
   }
 
   RowPages pages() {
@@ -76,7 +85,7 @@ public final class Table {
 
   /** About how much history it has ever logged. */
   long loggedBytes() {
-    return log.end();
+    return Arrays.stream(logs).mapToLong(ChangeLog::everBytes).sum();
   }
 
   /** About what the current rows take of the heap. */
@@ -84,31 +93,46 @@ public final class Table {
     return pages.bytes();
   }
 
-  /**
-   * Draws the next {@link #PREFETCHED_ROWS} rows into the cache before they are used. This loop is
-   * short enough for the processor to wait for several of them at once, which a loop of writes is
-   * not.
-   */
-  public void prefetch(Longs keys, int from) {
-    long sum = 0;
-    for (int i = from, end = Math.min(keys.size(), from + PREFETCHED_ROWS); i < end; i++) {
-      long key = keys.get(i);
-      sum += pages.reading(key).touch(key);
-    }
-    fetched = sum;
-  }
-
   /** Writes entry {@code i} of a column to a row; an absent entry deletes it. */
   public void put(long version, long key, Values values, int i) {
     checkWrite(version);
-    RowPage page = pages.writing(key);
-    page.stamp(key, version, log.append(version, key, page, values, i));
-    page.set(key, values, i);
+    oneWrite.clear();
+    oneWrite.versions().add(version);
+    oneWrite.keys().add(key);
+    oneWrite.after().add(values, i);
+    putAll(oneWrite.versions(), oneWrite.keys(), oneWrite.after(), 0);
+  }
+
+  /**
+   * Makes the writes of three columns, from one index on. Their keys are of one table, and their
+   * versions do not fall. Writes to another table may follow with lower versions, until {@link
+   * #advance}.
+   */
+  public void putAll(Longs versions, Longs keys, Values values, int from) {
+    if (from == keys.size()) {
+      return;
+    }
+    if (versions.get(from) <= applied) {
+      throw new IllegalStateException("a write at " + versions.get(from) + " after " + applied);
+    }
+    ChangeLog log = logs[ChangeLog.tableOfKey(keys.get(from))];
+    for (int next = from, end; next < keys.size(); next = end) {
+      end = Math.min(keys.size(), next + Math.min(PREFETCHED_ROWS, log.room()));
+      pages.fetchForWriting(keys.array(), next, end, fetched);
+      log.append(versions, keys, values, next, end, fetched);
+    }
+    written = Math.max(written, versions.get(keys.size() - 1));
   }
 
   /** Gives a value to every key of the range that has no row, at the cost of one log record. */
   public void fill(long version, KeyRange range, byte[] value) {
     checkWrite(version);
+    for (ChangeLog log : logs) {
+      log.keys().intersect(range).ifPresent(part -> fill(log, version, part, value));
+    }
+  }
+
+  private void fill(ChangeLog log, long version, KeyRange range, byte[] value) {
     Values column = new Values(1);
     column.add(value);
     // A deleted row has a chain to keep, so it needs a record of its own.
@@ -118,7 +142,7 @@ public final class Table {
         put(version, key, column, 0);
       }
     }
-    long position = log.appendFill(version, range, column);
+    long position = log.appendFill(version, range, value);
     for (long key = range.from(); key < range.to(); key++) {
       RowPage page = pages.writing(key);
       if (!page.has(key)) {
@@ -145,7 +169,8 @@ public final class Table {
   /** Empties the table, so that the rows of this version can be restored into it. */
   void reset(long version) {
     pages = new RowPages();
-    log.collect(Long.MAX_VALUE);
+    snapshot = new Snapshot(pages, logs, shortcuts);
+    Arrays.stream(logs).forEach(ChangeLog::clear);
     history = ThreadLocalRandom.current().nextLong();
     floor = version;
     began = version;
@@ -172,8 +197,10 @@ public final class Table {
   /** Gives up the versions below this one, or below the newest if that is lower. */
   public void collect(long version) {
     floor = Math.max(floor, Math.min(version, applied));
-    log.collect(floor);
-    shortcuts.collect(log.start());
+    for (int table = 0; table < logs.length; table++) {
+      logs[table].collect(floor);
+      shortcuts[table].collect(logs[table].start());
+    }
   }
 
   /** The version of each key's last write, but at most {@code limit}; 0 if it had none. */
@@ -188,38 +215,44 @@ public final class Table {
 
   /** Adds the newest row of each key to one column, and the version that wrote it to another. */
   public void readLatest(Longs keys, Values values, Longs writtenAt) {
-    for (int i = 0; i < keys.size(); i++) {
-      if (i % PREFETCHED_ROWS == 0) {
-        prefetch(keys, i);
+    for (int from = 0; from < keys.size(); from += PREFETCHED_ROWS) {
+      int to = Math.min(keys.size(), from + PREFETCHED_ROWS);
+      pages.fetch(keys.array(), from, to, fetched);
+      for (int i = from; i < to; i++) {
+        fetched[i - from].addTo(values, keys.get(i));
+        writtenAt.add(fetched[i - from].writtenAt(keys.get(i)));
       }
-      long key = keys.get(i);
-      RowPage page = pages.reading(key);
-      page.addTo(values, key);
-      writtenAt.add(page.writtenAt(key));
     }
   }
 
   /** One row for each key, absent if there was none at that version. */
   public Rows read(long version, Longs keys) {
     checkRead(version, version);
-    return new Snapshot(pages, log, shortcuts, version).read(keys);
+    return snapshot.at(version).read(keys);
   }
 
   /** The first page of the rows that a range had at a version. */
   public Scanned scan(long version, KeyRange range) {
+    int room = (int) Math.min(PAGE_ROWS, range.to() - range.from());
+    return scan(version, range, new Longs(room), new Values(room));
+  }
+
+  /** The same, in columns that the caller has at hand. */
+  Scanned scan(long version, KeyRange range, Longs keys, Values values) {
     checkRead(version, version);
-    return new Snapshot(pages, log, shortcuts, version).scan(range);
+    keys.clear();
+    values.clear();
+    return snapshot.at(version).scan(range, keys, values);
   }
 
-  /** The first page of the changes to a range, from a mark up to a version. */
-  public ChangesPage.Listed changes(KeyRange range, ChangesPage.Mark from, long through) {
-    return changes(range, from, through, new Changes(0));
-  }
-
-  /** The same, in empty columns that the caller has at hand. */
-  ChangesPage.Listed changes(KeyRange range, ChangesPage.Mark from, long through, Changes into) {
+  /**
+   * Lists the first page of the changes to a range, from a mark up to a version. Returns where to
+   * go on, which is that version after the last page.
+   */
+  ChangesPage.Mark changes(
+      KeyRange range, ChangesPage.Mark from, long through, EncodedChanges page) {
     checkRead(from.after(), through);
-    return new ChangesPage(pages, log, range, into).list(from, through);
+    return new ChangesPage(pages, range, page.clear(), chosen).list(logs, from, through);
   }
 
   private void checkWrite(long version) {

@@ -40,8 +40,12 @@ final class TableService {
 
   private final long life = ThreadLocalRandom.current().nextLong();
 
-  /** Each page of changes is encoded before the next is listed, so all use the same columns. */
-  private final Changes listing = new Changes(0);
+  /** Each page is encoded before the next is read, so all use the same columns. */
+  private final EncodedChanges listing = new EncodedChanges();
+
+  private final Longs keys = new Longs(0);
+  private final Values values = new Values(0);
+  private final Longs versions = new Longs(0);
 
   private long readForWritingUntil;
 
@@ -63,7 +67,7 @@ final class TableService {
   void start() {
     serve(TableCalls.NEWEST, (version, request) -> newest());
     serve(TableCalls.STATE, (version, request) -> state());
-    serve(TableCalls.LATEST, (version, request) -> latest(version, Columns.longs(request)));
+    serve(TableCalls.LATEST, (version, request) -> latest(version, request));
     serve(TableCalls.READ, this::versionAt, this::read);
     serve(TableCalls.SCAN, this::versionAt, this::scan);
     serve(TableCalls.SUM, this::versionAt, this::sum);
@@ -172,14 +176,16 @@ final class TableService {
         .unsigned(numbering.position(table.began()));
   }
 
-  private Out latest(long atLeast, Longs keys) {
+  private Out latest(long atLeast, In request) {
     if (!owner.offersLatest() || atLeast > table.applied()) {
       throw unavailable("offers no rows for writing");
     }
     readForWritingUntil = loop.nanoTime() + WRITER_NANOS;
     long version = owner.latestVersion(table.applied());
-    Rows rows = new Rows(version, keys, new Values(3 * keys.size()));
-    Longs writtenAt = new Longs(keys.size());
+    values.clear();
+    versions.clear();
+    Rows rows = new Rows(version, keysIn(request), values);
+    Longs writtenAt = versions;
     if (version == table.applied()) {
       table.readLatest(keys, rows.values(), writtenAt);
     } else {
@@ -188,31 +194,38 @@ final class TableService {
     }
     Rows shown = owner.show(rows);
     // Writes are checked by their stamps, so a wrong read gets one that is always refused.
-    Out out = new Out(16 * keys.size() + 32).unsigned(shown.equals(rows) ? version : 0);
+    Out out =
+        new Out(Columns.room(shown.values()) + 4 * keys.size() + 128)
+            .unsigned(shown.equals(rows) ? version : 0);
     out.unsigned(owner.numbering().position(version));
     Columns.write(out, shown.values());
     Columns.write(out, owner.numbering().positions(writtenAt));
     return out;
   }
 
+  private Longs keysIn(In request) {
+    keys.clear();
+    return Columns.read(request, keys);
+  }
+
   private Out read(long position, In request) {
-    Rows shown = owner.show(table.read(readable(position), Columns.longs(request)));
+    Rows shown = owner.show(table.read(readable(position), keysIn(request)));
     Out out = reply(Columns.room(shown.values())).unsigned(position);
     Columns.write(out, shown.values());
     return out;
   }
 
   private Out scan(long position, In request) {
-    Table.Scanned page = table.scan(readable(position), TableCalls.range(request));
+    Table.Scanned page = table.scan(readable(position), TableCalls.range(request), keys, values);
     Rows shown = owner.show(page.rows());
     shown = shown.equals(page.rows()) ? shown : present(shown);
-    Out out = reply(shown.values().byteCount() + 2 * shown.size() + 128).unsigned(page.nextKey());
+    Out out = reply(Columns.room(shown.values()) + 128).unsigned(page.nextKey());
     ScanPage.write(out, new Rows(position, shown.keys(), shown.values()));
     return out;
   }
 
   private Out sum(long position, In request) {
-    Table.Scanned page = table.scan(readable(position), TableCalls.range(request));
+    Table.Scanned page = table.scan(readable(position), TableCalls.range(request), keys, values);
     RowSum sum = owner.sum(page.rows());
     return reply(32).unsigned(page.nextKey()).unsigned(sum.rows()).signed(sum.sum());
   }
@@ -225,13 +238,13 @@ final class TableService {
             ? new ChangesPage.Mark(versionAt(request.unsigned()))
             : new ChangesPage.Mark(request.unsigned(), request.signed());
     long through = readable(position);
-    listing.clear();
-    ChangesPage.Listed page = table.changes(range, from, through, listing);
-    int valueBytes = Columns.room(page.changes().before()) + Columns.room(page.changes().after());
-    Out out = reply(valueBytes + 5 * page.changes().size());
-    out.flag(page.next().after() < through);
-    out.unsigned(page.next().after()).signed(page.next().fillKey());
-    Columns.write(out, owner.numbering().show(page.changes()));
+    ChangesPage.Mark next = table.changes(range, from, through, listing);
+    if (!owner.numbering().cuts().isEmpty()) {
+      Changes shown = owner.numbering().show(listing.decode());
+      listing.clear().add(shown);
+    }
+    Out out = reply(listing.room() + 64).flag(next.after() < through);
+    listing.write(out.unsigned(next.after()).signed(next.fillKey()));
     return out;
   }
 

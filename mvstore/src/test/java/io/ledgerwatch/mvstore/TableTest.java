@@ -159,8 +159,9 @@ class TableTest {
     table.advance(8);
 
     assertThat(table.scan(8, KeyRange.ALL).rows().size()).isEqualTo(2);
-    assertThat(table.changes(KeyRange.ALL, new ChangesPage.Mark(0), 8).changes().size())
-        .isEqualTo(2);
+    EncodedChanges page = new EncodedChanges();
+    table.changes(KeyRange.ALL, new ChangesPage.Mark(0), 8, page);
+    assertThat(page.size()).isEqualTo(2);
     check(KeyRange.ALL, 3, 8);
   }
 
@@ -210,14 +211,15 @@ class TableTest {
     List<Change> all = new ArrayList<>();
     ChangesPage.Mark mark = new ChangesPage.Mark(after);
     do {
-      ChangesPage.Listed page = table.changes(range, mark, through);
-      Changes it = page.changes();
+      EncodedChanges page = new EncodedChanges();
+      mark = table.changes(range, mark, through, page);
+      Changes it = page.decode();
       for (int i = 0; i < it.size(); i++) {
         all.add(
             new Change(
                 it.versions().get(i), it.keys().get(i), text(it.before(), i), text(it.after(), i)));
       }
-      mark = page.next();
+
     } while (mark.after() < through);
     return all;
   }

@@ -4,9 +4,6 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Values;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 
 /**
  * The wire form of the adapter interface's columns and batches. No branch in these loops depends on
@@ -18,16 +15,14 @@ import java.nio.ByteOrder;
  * group:   | the widths of 16 codes, 4 bits each: 8 | code: 0 to 8 | code | ... |
  * code:    the bits in which a number differs from the last one of its table, and then the table
  *
- * values:  | count | total length | packed blocks | length + 1, or 0 if absent | ... | text |
- * text:    | a block of 16 digits and spaces, 4 bits each: 8 | ... | the other bytes as they are |
+ * values:  | count | total length | length + 1, or 0 if absent | ... | {@link Digits} |
+ *
  * </pre>
  *
  * <p>A transfer's keys alternate between tables, so each table has its own last number. Versions
  * all count as one table. Lengths take a byte each, or four if any of them needs that.
  */
 public final class Columns {
-  private static final VarHandle INTS =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   private static final int GROUP = 16;
   private static final int TABLE_SHIFT = 56;
@@ -61,11 +56,9 @@ public final class Columns {
   }
 
   public static void write(Out out, Values column) {
-    byte[] text = column.array();
-    int blocks = Digits.leadingBlocks(text, column.byteCount());
-    out.unsigned(column.size()).unsigned(column.byteCount()).unsigned(blocks);
+    out.unsigned(column.size()).unsigned(column.byteCount());
     writeLengths(out, column);
-    Digits.write(out, text, column.byteCount(), blocks);
+    Digits.write(out, column.array(), column.byteCount());
   }
 
   public static void write(Out out, Rows rows) {
@@ -121,7 +114,6 @@ public final class Columns {
   public static Values read(In in, Values into) {
     int size = in.count();
     int length = in.count();
-    int blocks = in.count();
     requireBytes(in, (long) size + length / 2);
     int start = into.byteCount();
     int first = into.extend(size, length);
@@ -134,7 +126,7 @@ public final class Columns {
     if (end != start + length) {
       throw new IndexOutOfBoundsException("a column's lengths do not add up");
     }
-    Digits.read(in, into.array(), start, length, blocks);
+    Digits.in(in, length).copyTo(into.array(), start, length);
     return into;
   }
 
@@ -150,9 +142,8 @@ public final class Columns {
   public static Digits text(In in) {
     int size = in.count();
     int length = in.count();
-    int blocks = in.count();
     in.skip(in.flag() ? size * Integer.BYTES : size);
-    return new Digits(in.array(), in.skip(Digits.size(length, blocks)), blocks);
+    return Digits.in(in, length);
   }
 
   private static void requireBytes(In in, long least) {
@@ -209,7 +200,7 @@ public final class Columns {
       out.extend(-size - 1);
       at = out.flag(true).extend(size * Integer.BYTES);
       for (int i = 0; i < size; i++) {
-        INTS.set(
+        Out.INTS.set(
             out.array(), at + i * Integer.BYTES, column.isAbsent(i) ? 0 : column.length(i) + 1);
       }
     }
@@ -245,7 +236,7 @@ public final class Columns {
       byte[] bytes, int at, int[] ends, int first, int size, int start) {
     int end = start;
     for (int i = 0; i < size; i++) {
-      int length = (int) INTS.get(bytes, at + i * Integer.BYTES) - 1;
+      int length = (int) Out.INTS.get(bytes, at + i * Integer.BYTES) - 1;
       end = Math.addExact(end, Math.max(0, length));
       ends[first + i] = length < 0 ? ~end : end;
     }

@@ -7,19 +7,24 @@ import io.ledgerwatch.api.Values;
  * four bits a character, because sending or keeping a byte costs more than packing it.
  *
  * <pre>
+ * text:  | how many blocks: 4 | block | block | ... | the other bytes as they are |
  * block: eight bytes, with characters 0 to 7 in their low halves and 8 to 15 in their high halves
  * </pre>
  */
 public final class Digits {
   private static final long ONES = 0x0101010101010101L;
   private static final long NIBBLES = 0x0F * ONES;
+  private static final long EACH_NIBBLE = 0x11 * ONES;
+  private static final long ZEROS = '0' * ONES;
   private static final int BLOCK_CHARACTERS = 2 * Long.BYTES;
+
+  public static final Digits NONE = new Digits(new byte[0], 0, 0);
 
   private final byte[] bytes;
   private final int offset;
   private final int blocks;
 
-  Digits(byte[] bytes, int offset, int blocks) {
+  private Digits(byte[] bytes, int offset, int blocks) {
     this.bytes = bytes;
     this.offset = offset;
     this.blocks = blocks;
@@ -50,41 +55,47 @@ public final class Digits {
     }
   }
 
-  static int leadingBlocks(byte[] text, int length) {
-    int at = 0;
-    while (at <= length - BLOCK_CHARACTERS && (misfit(text, at) | misfit(text, at + 8)) == 0) {
-      at += BLOCK_CHARACTERS;
-    }
-    return at / BLOCK_CHARACTERS;
-  }
-
-  /** The bytes that so many characters take. */
-  static int size(int length, int blocks) {
-    if (blocks < 0 || blocks > length / BLOCK_CHARACTERS) {
-      throw new IndexOutOfBoundsException("a column has more blocks than text");
-    }
-    return length - blocks * Long.BYTES;
-  }
-
-  static void write(Out out, byte[] text, int length, int blocks) {
-    int at = out.extend(blocks * Long.BYTES);
-    pack(text, blocks, out.array(), at);
+  static void write(Out out, byte[] text, int length) {
+    int most = length / BLOCK_CHARACTERS;
+    int at = out.extend(Integer.BYTES + most * Long.BYTES);
+    int blocks = pack(text, most, out.array(), at + Integer.BYTES);
+    Out.INTS.set(out.array(), at, blocks);
+    out.extend((blocks - most) * Long.BYTES);
     out.raw(text, blocks * BLOCK_CHARACTERS, length - blocks * BLOCK_CHARACTERS);
   }
 
-  static void read(In in, byte[] text, int start, int length, int blocks) {
-    int at = in.skip(size(length, blocks));
-    int packed = blocks * BLOCK_CHARACTERS;
-    unpack(in.array(), at, blocks, text, start);
-    System.arraycopy(in.array(), at + packed / 2, text, start + packed, length - packed);
+  /** Passes over a text of so many characters. */
+  static Digits in(In in, int length) {
+    int blocks = (int) Out.INTS.get(in.array(), in.skip(Integer.BYTES));
+    if (blocks < 0 || blocks > length / BLOCK_CHARACTERS) {
+      throw new IndexOutOfBoundsException("a column has more blocks than text");
+    }
+    return new Digits(in.array(), in.skip(length - blocks * Long.BYTES), blocks);
   }
 
-  private static void pack(byte[] text, int blocks, byte[] packed, int to) {
+  /** Unpacks all of a text of so many characters. */
+  void copyTo(byte[] text, int start, int length) {
+    int packed = blocks * BLOCK_CHARACTERS;
+    unpack(bytes, offset, blocks, text, start);
+    System.arraycopy(bytes, offset + packed / 2, text, start + packed, length - packed);
+  }
+
+  /** Returns how many of the blocks hold only digits and spaces. */
+  private static int pack(byte[] text, int blocks, byte[] packed, int to) {
     for (int block = 0; block < blocks; block++) {
-      int at = block * BLOCK_CHARACTERS;
-      long both = narrow(word(text, at)) | narrow(word(text, at + Long.BYTES)) << 4;
-      Out.LONGS.set(packed, to + block * Long.BYTES, both);
+      long first = word(text, block * BLOCK_CHARACTERS) ^ ZEROS;
+      long second = word(text, block * BLOCK_CHARACTERS + Long.BYTES) ^ ZEROS;
+      // A digit is now its value, and a space is 16.
+      long values = (first & NIBBLES) | (second & NIBBLES) << 4;
+      long spaces = (first >>> 4 & ONES) | (second & (ONES << 4));
+      long filled = (spaces << 4) - spaces;
+      long aboveNine = values >>> 3 & (values >>> 2 | values >>> 1) & EACH_NIBBLE;
+      if ((((first | second) & ~(0x1F * ONES)) | aboveNine | (values & filled)) != 0) {
+        return block;
+      }
+      Out.LONGS.set(packed, to + block * Long.BYTES, values | filled);
     }
+    return blocks;
   }
 
   private static void unpack(byte[] packed, int from, int blocks, byte[] text, int to) {
@@ -113,20 +124,10 @@ public final class Digits {
         : bytes[offset + at - blocks * Long.BYTES];
   }
 
-  /** Not zero if any of eight characters is neither a digit nor a space. */
-  private static long misfit(byte[] text, int at) {
-    long eight = word(text, at);
-    return widen(narrow(eight)) ^ eight;
-  }
-
-  /** In each of eight bytes, a digit becomes its value and a space becomes 15. */
-  private static long narrow(long text) {
-    return (text & NIBBLES) | (~text >>> 4 & ONES) * 0x0F;
-  }
-
+  /** In each of eight bytes, 15 becomes a space and any other number its digit. */
   private static long widen(long nibbles) {
     long spaces = (nibbles + ONES) >>> 4 & ONES;
-    return (nibbles | '0' * ONES) ^ spaces * ('?' ^ ' ');
+    return (nibbles | ZEROS) ^ spaces * ('?' ^ ' ');
   }
 
   private static long word(byte[] bytes, int at) {

@@ -8,7 +8,7 @@ import io.ledgerwatch.api.Values;
 import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.CommitEntry;
-import io.ledgerwatch.refstore.feed.ShardKeys;
+import io.ledgerwatch.refstore.feed.ShardSplitter;
 import io.ledgerwatch.refstore.raft.RatisServer;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Loop;
@@ -25,7 +25,7 @@ final class Carrier extends Tenure {
   /** A grant that this term has not heard of holds up every shard, so it asks even when idle. */
   private static final long IDLE_NANOS = Duration.ofMillis(100).toNanos();
 
-  private final ShardKeys shards;
+  private final ShardSplitter shards;
   private final int step;
   private final int group;
   private final Router resolver;
@@ -46,7 +46,7 @@ final class Carrier extends Tenure {
       int group,
       Router resolver) {
     super(loop, server, term);
-    shards = ShardKeys.in(layout);
+    shards = ShardSplitter.in(layout);
     step = layout.mode().step();
     this.group = group;
     this.resolver = resolver;

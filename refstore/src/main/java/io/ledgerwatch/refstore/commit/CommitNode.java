@@ -5,7 +5,7 @@ import io.ledgerwatch.refstore.Planted;
 import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.CommitEntry;
-import io.ledgerwatch.refstore.feed.ShardKeys;
+import io.ledgerwatch.refstore.feed.ShardSplitter;
 import io.ledgerwatch.refstore.raft.RaftMember;
 import io.ledgerwatch.refstore.raft.RatisServer;
 import io.ledgerwatch.wire.CallException;
@@ -172,7 +172,8 @@ public final class CommitNode implements AutoCloseable {
     RecentWrites recent =
         new RecentWrites(RECENT_BUCKET_BITS + Math.min(2, layout.commitGroups() / 3));
     Resolver resolver =
-        new Resolver(term, state, recent, layout.mode(), Clock.systemUTC(), ShardKeys.in(layout));
+        new Resolver(
+            term, state, recent, layout.mode(), Clock.systemUTC(), ShardSplitter.in(layout));
     Sequencer sequencer =
         new Sequencer(loop, server, resolver, planted, layout, new CommitClient(layout, network));
     if (layout.mode().timestamps()) {

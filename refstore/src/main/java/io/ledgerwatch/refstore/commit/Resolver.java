@@ -10,7 +10,7 @@ import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.CommitEntry;
-import io.ledgerwatch.refstore.feed.ShardKeys;
+import io.ledgerwatch.refstore.feed.ShardSplitter;
 import io.ledgerwatch.refstore.feed.Turns;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -27,7 +27,7 @@ final class Resolver {
   private final long term;
   private final RecentWrites recent;
   private final Mode mode;
-  private final ShardKeys shards;
+  private final ShardSplitter shards;
   private final InstantSource clock;
   private final Switches switches = new Switches(this::reported);
   private final CommitBugs bugs = new CommitBugs(switches);
@@ -53,7 +53,7 @@ final class Resolver {
       RecentWrites recent,
       Mode mode,
       InstantSource clock,
-      ShardKeys shards) {
+      ShardSplitter shards) {
     this.shards = shards;
     this.term = term;
     this.recent = recent;

@@ -1,6 +1,8 @@
 package io.ledgerwatch.refstore.feed;
 
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Longs;
+import io.ledgerwatch.api.Values;
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
@@ -33,30 +35,25 @@ public record Chunk(long base, long last, byte[] bytes) {
       return new Head(in.count(), in.count(), in.count());
     }
 
-    Out write(int room) {
-      return new Out(room + 32)
-          .unsigned(WRITES)
-          .unsigned(transactions)
-          .unsigned(shards)
-          .unsigned(first);
+    byte[] before(byte[] sections, int from, int length) {
+      Out out = new Out().unsigned(WRITES).unsigned(transactions).unsigned(shards).unsigned(first);
+      byte[] all = Arrays.copyOf(out.array(), out.size() + length);
+      System.arraycopy(sections, from, all, out.size(), length);
+      return all;
     }
   }
 
   /** With all writes in one shard. */
   public static Chunk encode(long base, CommitEntry entry) {
-    return encode(base, base + entry.versions(), entry, ShardKeys.ONE);
+    return encode(base, base + entry.versions(), entry, ShardSplitter.ofOneShard());
   }
 
-  public static Chunk encode(long base, long last, CommitEntry entry, ShardKeys shards) {
+  public static Chunk encode(long base, long last, CommitEntry entry, ShardSplitter shards) {
     Out out = new Out();
     if (entry instanceof CommitEntry.Writes writes) {
-      List<Out> sections = ShardRows.split(writes, shards).stream().map(ShardRows::encode).toList();
-      out =
-          new Head(writes.versions(), sections.size(), 1)
-              .write(sections.stream().mapToInt(section -> section.size() + 5).sum());
-      for (Out section : sections) {
-        out.unsigned(section.size()).raw(section.array(), 0, section.size());
-      }
+      Head head = new Head(writes.versions(), shards.count(), 1);
+      Out sections = shards.sections(writes);
+      return new Chunk(base, last, head.before(sections.array(), 0, sections.size()));
     } else if (entry instanceof CommitEntry.Fill fill) {
       out.unsigned(FILL).unsigned(fill.range().from()).unsigned(fill.range().to());
       out.bytes(fill.value());
@@ -113,33 +110,49 @@ public record Chunk(long base, long last, byte[] bytes) {
     int from = in.skip(0);
     skip(in, wanted.last() - wanted.first() + 1);
     int length = in.skip(0) - from;
-    Out out = new Head(head.transactions, head.shards, wanted.first()).write(0);
-    byte[] cut = Arrays.copyOf(out.array(), out.size() + length);
-    System.arraycopy(bytes, from, cut, out.size(), length);
-    return new Chunk(base, last, cut);
+    if (wanted.first() == head.first && in.remaining() == 0) {
+      return this;
+    }
+    Head cut = new Head(head.transactions, head.shards, wanted.first());
+    return new Chunk(base, last, cut.before(bytes, from, length));
   }
 
-  /** One shard's part of a chunk of writes. */
-  public ShardRows rows(int shard) {
+  /** Replaces some rows with one shard's part of a chunk of writes, and returns them. */
+  public ShardRows rows(int shard, ShardRows into) {
     require(new ShardRange(shard, shard));
     In in = new In(bytes);
     skip(in, shard - Head.read(in).first);
     int length = in.count();
-    return ShardRows.read(new In(bytes, in.skip(length), length));
+    return into.read(new In(bytes, in.skip(length), length));
   }
 
   /** It must have every shard. */
   public CommitEntry decode() {
     In in = new In(bytes);
     return switch (in.count()) {
-      case WRITES ->
-          ShardRows.join(
-              in.count(), IntStream.rangeClosed(1, in.count()).mapToObj(this::rows).toList());
+      case WRITES -> join(in.count(), in.count());
       case FILL -> new CommitEntry.Fill(new KeyRange(in.unsigned(), in.unsigned()), in.bytes());
       case ARM -> new CommitEntry.Arm(in.json(Arming.class), in.unsigned());
       case GO_BACK -> new CommitEntry.GoBack(in.json(Arming.class));
       default -> throw new IllegalStateException("an entry of no known kind after version " + base);
     };
+  }
+
+  private CommitEntry.Writes join(int transactions, int shards) {
+    List<ShardRows.Write> all =
+        ShardRows.inOrder(
+            IntStream.rangeClosed(1, shards).mapToObj(one -> rows(one, new ShardRows())).toList());
+    CommitEntry.Writes writes =
+        new CommitEntry.Writes(
+            new Longs(transactions), new Longs(all.size()), new Values(all.size()));
+    for (int transaction = 0, i = 0; transaction < transactions; transaction++) {
+      for (; i < all.size() && all.get(i).transaction() == transaction; i++) {
+        writes.keys().add(all.get(i).key());
+        writes.values().add(all.get(i).values(), all.get(i).index());
+      }
+      writes.ends().add(i);
+    }
+    return writes;
   }
 
   private void require(ShardRange wanted) {

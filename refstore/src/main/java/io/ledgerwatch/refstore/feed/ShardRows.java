@@ -1,111 +1,108 @@
 package io.ledgerwatch.refstore.feed;
 
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * One shard's writes in an entry, in their order.
+ * One shard's writes in an entry. Those of each table lie together and in their order, as a storage
+ * node logs them. It can be filled again and again, so that a stream of entries makes no garbage.
  *
- * @param places for each, its transaction in the high half, and in the low half how many writes
- *     follow it in that transaction
+ * <pre>
+ * | bits | places | keys | values | places | keys | values | ...
+ * place: | its transaction | how many writes follow it in that transaction: bits |
+ * </pre>
  */
-public record ShardRows(Longs places, Longs keys, Values values) {
-  private static final int FOLLOWING_BITS = 2;
-  private static final int MANY_FOLLOW = 3;
+public final class ShardRows {
+  static final int TABLES = Keys.MARKERS + 1;
 
-  static List<ShardRows> split(CommitEntry.Writes writes, ShardKeys shards) {
-    int room = writes.keys().size() / shards.count() * 9 / 8;
-    ShardRows[] all =
-        Stream.generate(() -> new ShardRows(new Longs(room), new Longs(room), new Values(room * 3)))
-            .limit(shards.count())
-            .toArray(ShardRows[]::new);
-    for (int transaction = 0, i = 0; transaction < writes.versions(); transaction++) {
-      for (long end = writes.ends().get(transaction); i < end; i++) {
-        long key = writes.keys().get(i);
-        ShardRows rows = all[shards.of(key) - 1];
-        rows.places.add((long) transaction << Integer.SIZE | (end - 1 - i));
-        rows.keys.add(key);
-        rows.values.add(writes.values(), i);
-      }
-    }
-    return List.of(all);
+  private final List<Part> parts =
+      Stream.generate(() -> new Part(new Longs(0), new Longs(0), new Values(0)))
+          .limit(TABLES)
+          .toList();
+  private int bits;
+
+  /** The writes to one table. */
+  public record Part(Longs places, Longs keys, Values values) {}
+
+  /**
+   * One write.
+   *
+   * @param transaction counts from 0 within the entry
+   * @param following how many writes follow it in that transaction, on any shard
+   * @param index of its value in the column
+   */
+  public record Write(int transaction, int following, long key, Values values, int index) {}
+
+  public List<Part> parts() {
+    return parts;
   }
 
-  /** Takes the rows of every shard. */
-  static CommitEntry.Writes join(int transactions, List<ShardRows> all) {
-    int[] sizes = new int[transactions];
-    for (ShardRows rows : all) {
-      for (int i = 0; i < rows.size(); i++) {
-        sizes[rows.transaction(i)]++;
+  /** Replaces the numbers of a column with the version of each write of a part. */
+  public void versions(Part part, long firstVersion, Longs into) {
+    into.clear();
+    into.extend(part.places.size());
+    long[] places = part.places.array();
+    long[] versions = into.array();
+    for (int i = 0; i < into.size(); i++) {
+      versions[i] = firstVersion + (places[i] >>> bits);
+    }
+  }
+
+  /** The writes of some shards, in the order that they had in their entry. */
+  public static List<Write> inOrder(List<ShardRows> shards) {
+    List<Write> writes = new ArrayList<>();
+    for (ShardRows shard : shards) {
+      for (Part part : shard.parts) {
+        for (int i = 0; i < part.keys.size(); i++) {
+          long place = part.places.get(i);
+          int following = (int) (place & ((1L << shard.bits) - 1));
+          writes.add(
+              new Write((int) (place >>> shard.bits), following, part.keys.get(i), part.values, i));
+        }
       }
     }
-    Longs ends = new Longs(transactions);
-    int count = 0;
-    for (int size : sizes) {
-      count += size;
-      ends.add(count);
-    }
-    ShardRows[] sources = new ShardRows[count];
-    int[] indexes = new int[count];
-    for (ShardRows rows : all) {
-      for (int i = 0; i < rows.size(); i++) {
-        int write = (int) ends.get(rows.transaction(i)) - 1 - rows.following(i);
-        sources[write] = rows;
-        indexes[write] = i;
-      }
-    }
-    CommitEntry.Writes writes = new CommitEntry.Writes(ends, new Longs(count), new Values(count));
-    for (int write = 0; write < count; write++) {
-      writes.keys().add(sources[write].keys.get(indexes[write]));
-      writes.values().add(sources[write].values, indexes[write]);
-    }
+    writes.sort(
+        Comparator.comparingInt(Write::transaction).thenComparingInt(write -> -write.following));
     return writes;
   }
 
-  static ShardRows read(In in) {
-    Longs keys = Columns.longs(in);
-    Longs places = new Longs(keys.size());
-    long transaction = 0;
-    for (int i = 0; i < keys.size(); i++) {
-      long code = in.unsigned();
-      long following = code & MANY_FOLLOW;
-      transaction += code >>> FOLLOWING_BITS;
-      places.add(transaction << Integer.SIZE | (following == MANY_FOLLOW ? in.count() : following));
+  /** Empties it, for writes whose places have so many bits below the transaction. */
+  void clear(int followingBits) {
+    bits = followingBits;
+    for (Part part : parts) {
+      part.places.clear();
+      part.keys.clear();
+      part.values.clear();
     }
-    return new ShardRows(places, keys, Columns.values(in));
   }
 
-  Out encode() {
-    Out out = new Out(values.byteCount() + 8 * size() + 64);
-    Columns.write(out, keys);
-    long previous = 0;
-    for (int i = 0; i < size(); i++) {
-      out.unsigned(
-          (transaction(i) - previous) << FOLLOWING_BITS | Math.min(following(i), MANY_FOLLOW));
-      if (following(i) >= MANY_FOLLOW) {
-        out.unsigned(following(i));
+  ShardRows read(In in) {
+    clear(in.count());
+    for (Part part : parts) {
+      if (Columns.read(in, part.places).size() > 0) {
+        Columns.read(in, part.keys);
+        Columns.read(in, part.values);
       }
-      previous = transaction(i);
     }
-    Columns.write(out, values);
-    return out;
+    return this;
   }
 
-  public int size() {
-    return keys.size();
-  }
-
-  /** Counts from 0 within the entry. */
-  public int transaction(int i) {
-    return (int) (places.get(i) >>> Integer.SIZE);
-  }
-
-  public int following(int i) {
-    return (int) places.get(i);
+  void write(Out out) {
+    out.unsigned(bits);
+    for (Part part : parts) {
+      Columns.write(out, part.places);
+      if (part.places.size() > 0) {
+        Columns.write(out, part.keys);
+        Columns.write(out, part.values);
+      }
+    }
   }
 }

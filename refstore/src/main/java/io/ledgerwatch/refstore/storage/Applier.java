@@ -1,6 +1,7 @@
 package io.ledgerwatch.refstore.storage;
 
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.mvstore.Backups;
 import io.ledgerwatch.mvstore.Table;
@@ -30,6 +31,8 @@ final class Applier implements ArmedBug.Shard {
   private final CopyNumbering timeline;
   private final List<ArmedBug> faults = new ArrayList<>();
   private final List<ArmedBug> active = new ArrayList<>();
+  private final ShardRows rows = new ShardRows();
+  private final Longs versions = new Longs(0);
   private long received;
 
   /** Lower than {@link #received} only while a bug holds commits back. */
@@ -157,33 +160,32 @@ final class Applier implements ArmedBug.Shard {
       passWhole(base, (CommitEntry.Writes) chunk.decode(), first);
       return;
     }
-    ShardRows rows = chunk.rows(shard);
-    int from = 0;
-    while (from < rows.size() && rows.transaction(from) < first) {
-      from++;
-    }
     if (active.isEmpty()) {
-      put(base, rows, from);
+      chunk.rows(shard, rows).parts().forEach(part -> put(base, part));
       written = chunk.last();
       return;
     }
+    // A bug may keep a commit, so these rows are not the ones that the next chunk replaces.
+    List<ShardRows.Write> writes = ShardRows.inOrder(List.of(chunk.rows(shard, new ShardRows())));
+    int from = (int) writes.stream().filter(write -> write.transaction() < first).count();
     for (long version = base + first + 1; version <= chunk.last(); version++) {
       IncomingCommit commit = new IncomingCommit(version);
-      for (; from < rows.size() && base + rows.transaction(from) < version; from++) {
-        commit.writes.put(rows.keys().get(from), new IncomingCommit.Value(rows.values(), from));
-        commit.lacksReceipt = rows.following(from) > 0;
+      for (; from < writes.size() && base + writes.get(from).transaction() < version; from++) {
+        ShardRows.Write write = writes.get(from);
+        commit.writes.put(write.key(), new IncomingCommit.Value(write.values(), write.index()));
+        commit.lacksReceipt = write.following() > 0;
       }
       pass(0, commit);
     }
   }
 
-  private void put(long base, ShardRows rows, int from) {
-    for (int i = from; i < rows.size(); i++) {
-      if (i % Table.PREFETCHED_ROWS == 0) {
-        table.prefetch(rows.keys(), i);
-      }
-      table.put(base + rows.transaction(i) + 1, rows.keys().get(i), rows.values(), i);
+  private void put(long base, ShardRows.Part part) {
+    rows.versions(part, base + 1, versions);
+    int from = 0;
+    while (from < versions.size() && versions.get(from) <= received) {
+      from++;
     }
+    table.putAll(versions, part.keys(), part.values(), from);
   }
 
   private void passWhole(long base, CommitEntry.Writes writes, int first) {

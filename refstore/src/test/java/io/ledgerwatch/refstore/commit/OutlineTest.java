@@ -10,7 +10,7 @@ import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.refstore.feed.CommitEntry;
 import io.ledgerwatch.refstore.feed.Numbers;
-import io.ledgerwatch.refstore.feed.ShardKeys;
+import io.ledgerwatch.refstore.feed.ShardSplitter;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -79,7 +79,8 @@ class OutlineTest {
 
   private Resolver resolver(String option) {
     Mode mode = Mode.of(Map.of(option, "true"));
-    return new Resolver(1, LogState.EMPTY, new RecentWrites(10), mode, () -> now, ShardKeys.ONE);
+    return new Resolver(
+        1, LogState.EMPTY, new RecentWrites(10), mode, () -> now, ShardSplitter.ofOneShard());
   }
 
   /** A row is written at most twice, and the second write may build on the first. */

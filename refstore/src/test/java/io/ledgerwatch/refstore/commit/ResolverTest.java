@@ -13,7 +13,7 @@ import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.CommitEntry;
-import io.ledgerwatch.refstore.feed.ShardKeys;
+import io.ledgerwatch.refstore.feed.ShardSplitter;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,7 +32,12 @@ class ResolverTest {
 
   private Resolver resolver =
       new Resolver(
-          1, LogState.EMPTY, new RecentWrites(10), Mode.PLAIN, Clock.systemUTC(), ShardKeys.ONE);
+          1,
+          LogState.EMPTY,
+          new RecentWrites(10),
+          Mode.PLAIN,
+          Clock.systemUTC(),
+          ShardSplitter.ofOneShard());
   private LogState state = LogState.EMPTY;
   private final List<Proposal.Hit> hits = new ArrayList<>();
 
@@ -45,7 +50,12 @@ class ResolverTest {
   void neverMissesAConflict(int bucketBits, boolean exact) {
     resolver =
         new Resolver(
-            1, state, new RecentWrites(bucketBits), Mode.PLAIN, Clock.systemUTC(), ShardKeys.ONE);
+            1,
+            state,
+            new RecentWrites(bucketBits),
+            Mode.PLAIN,
+            Clock.systemUTC(),
+            ShardSplitter.ofOneShard());
     SplittableRandom random = new SplittableRandom(bucketBits);
     Map<Long, Long> writtenAt = new HashMap<>();
     int conflicts = 0;
@@ -83,7 +93,13 @@ class ResolverTest {
   void refusesStampsThatItCannotVouchFor() {
     commit(transfer(0, 1, 10, 2, 10));
     resolver =
-        new Resolver(1, state, new RecentWrites(10), Mode.PLAIN, Clock.systemUTC(), ShardKeys.ONE);
+        new Resolver(
+            1,
+            state,
+            new RecentWrites(10),
+            Mode.PLAIN,
+            Clock.systemUTC(),
+            ShardSplitter.ofOneShard());
     assertThat(commit(transfer(0, 3, 10, 4, 10)).status(0)).isEqualTo(Status.REFUSED);
     assertThat(commit(transfer(2, 3, 10, 4, 10)).status(0)).isEqualTo(Status.REFUSED);
     apply(resolver.append(new CommitEntry.Fill(new KeyRange(0, 9), new byte[] {'1'})));
@@ -97,7 +113,12 @@ class ResolverTest {
   void aChainedWriteCommitsOnlyOverTheValueThatItExpects(int bucketBits) {
     resolver =
         new Resolver(
-            1, state, new RecentWrites(bucketBits), Mode.PLAIN, Clock.systemUTC(), ShardKeys.ONE);
+            1,
+            state,
+            new RecentWrites(bucketBits),
+            Mode.PLAIN,
+            Clock.systemUTC(),
+            ShardSplitter.ofOneShard());
     SplittableRandom random = new SplittableRandom(bucketBits);
     Map<Long, String> rows = new HashMap<>();
     List<Status> ofChained = new ArrayList<>();

@@ -7,6 +7,7 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.refstore.RefStoreLayout;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,7 +37,10 @@ class ChunkTest {
               .only(new ShardRange(Math.max(1, shard - 1), shard + 1))
               .only(new ShardRange(shard, shard));
 
-      assertThat(cut.rows(shard).keys().toArray())
+      assertThat(
+              ShardRows.inOrder(List.of(cut.rows(shard, new ShardRows()))).stream()
+                  .mapToLong(ShardRows.Write::key)
+                  .toArray())
           .isEqualTo(
               LongStream.of(writes().keys().toArray())
                   .filter(key -> layout(shards).shardOf(key) == shard)
@@ -47,7 +51,7 @@ class ChunkTest {
   }
 
   private static Chunk chunk(int shards) {
-    return Chunk.encode(5, 205, writes(), ShardKeys.in(layout(shards)));
+    return Chunk.encode(5, 205, writes(), ShardSplitter.in(layout(shards)));
   }
 
   private static RefStoreLayout layout(int shards) {

@@ -15,8 +15,8 @@ import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.CommitEntry;
 import io.ledgerwatch.refstore.feed.FeedBuffer;
 import io.ledgerwatch.refstore.feed.FeedCalls;
-import io.ledgerwatch.refstore.feed.ShardKeys;
 import io.ledgerwatch.refstore.feed.ShardRange;
+import io.ledgerwatch.refstore.feed.ShardSplitter;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.Out;
 import io.ledgerwatch.wire.SocketNetwork;
@@ -228,7 +228,7 @@ final class StorageRig implements AutoCloseable {
   }
 
   private void append(CommitEntry entry) {
-    log.add(Chunk.encode(version, version + entry.versions(), entry, ShardKeys.in(layout)));
+    log.add(Chunk.encode(version, version + entry.versions(), entry, ShardSplitter.in(layout)));
     version += entry.versions();
   }
 
