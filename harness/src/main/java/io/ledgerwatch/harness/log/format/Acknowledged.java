@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +32,11 @@ public record Acknowledged(
 
   /** Lowest position first, and those with none last. */
   public static final Comparator<Transfer> BY_POSITION =
-      (one, other) -> Long.compareUnsigned(one.version() - 1, other.version() - 1);
+      (one, other) -> comparePositions(one.version(), other.version());
+
+  private static int comparePositions(long one, long other) {
+    return Long.compareUnsigned(one - 1, other - 1);
+  }
 
   public static Acknowledged read(In in) {
     long transfers = in.unsigned();
@@ -71,10 +74,14 @@ public record Acknowledged(
 
   /** Adds up commits without making an object for each. */
   static final class Builder {
-    private final LongArrayQueue latest = new LongArrayQueue();
+    /**
+     * From {@link #first} to {@link #end}, two numbers for each of the latest: its own sequence
+     * number, and the first that was drawn after its outcome.
+     */
+    private long[] latest = new long[16];
 
-    /** For each of the latest, the first sequence number that was drawn after its outcome. */
-    private final LongArrayQueue drawnAfter = new LongArrayQueue();
+    private int first;
+    private int end;
 
     private long transfers;
     private BigInteger carried;
@@ -87,35 +94,49 @@ public record Acknowledged(
       carried = start.amount;
       highest = start.highest;
       earliest = start.earliest;
-      for (long sequence : start.latest) {
-        latest.offerLong(sequence);
-        drawnAfter.offerLong(nextSequence);
-      }
+      start.latest.forEach(sequence -> addLatest(sequence, nextSequence));
     }
 
-    /** Adds a commit whose outcome comes before the intent with a sequence number. */
-    public void add(Transfer commit, long nextSequence) {
-      if (amount > Long.MAX_VALUE - commit.moved()) {
+    boolean wouldBeEarliest(long position) {
+      return earliest == null || comparePositions(position, earliest.version()) < 0;
+    }
+
+    void earliest(Transfer commit) {
+      earliest = commit;
+    }
+
+    /** Adds a commit whose outcome comes before the intent with {@code nextSequence}. */
+    void add(long sequence, long moved, long position, long nextSequence) {
+      if (amount > Long.MAX_VALUE - moved) {
         carried = carried.add(BigInteger.valueOf(amount));
         amount = 0;
       }
       transfers++;
-      amount += commit.moved();
-      highest = Math.max(highest, commit.version());
-      if (earliest == null || BY_POSITION.compare(commit, earliest) < 0) {
-        earliest = commit;
+      amount += moved;
+      highest = Math.max(highest, position);
+      while (first < end && latest[first + 1] <= sequence) {
+        first += 2;
       }
-      while (!latest.isEmpty() && drawnAfter.peekLong() <= commit.sequence()) {
-        latest.pollLong();
-        drawnAfter.pollLong();
+      addLatest(sequence, nextSequence);
+    }
+
+    private void addLatest(long sequence, long drawnAfter) {
+      if (end == latest.length) {
+        long[] room = first >= end / 2 ? latest : new long[2 * end];
+        System.arraycopy(latest, first, room, 0, end - first);
+        latest = room;
+        end -= first;
+        first = 0;
       }
-      latest.offerLong(commit.sequence());
-      drawnAfter.offerLong(nextSequence);
+      latest[end++] = sequence;
+      latest[end++] = drawnAfter;
     }
 
     Acknowledged build() {
       BigInteger sum = carried.add(BigInteger.valueOf(amount));
-      return new Acknowledged(transfers, sum, highest, earliest, List.copyOf(latest));
+      Long[] sequences = new Long[(end - first) / 2];
+      Arrays.setAll(sequences, i -> latest[first + 2 * i]);
+      return new Acknowledged(transfers, sum, highest, earliest, List.of(sequences));
     }
   }
 }

@@ -6,33 +6,27 @@ import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.wire.In;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /** Reads what {@link Encoder} wrote, from any cursor, and joins each outcome with its intent. */
 public final class Decoder {
 
-  /** Takes what is read. */
+  /** Takes the fields of what is read, with no object for an outcome. */
   public interface Sink {
     /** The intent with the next sequence number. */
     default void intent(Receipt intent) {}
 
-    /** A transfer, as its definite outcome is read. */
-    void outcome(Transfer transfer);
+    /** A definite outcome, as {@link Transfer} describes it. */
+    void outcome(long sequence, Outcome outcome, long position, boolean settled);
   }
 
   private final Sink sink;
   private final long stream;
   private final long firstSequence;
   private final Acknowledged.Builder acknowledged;
+  private final OpenIntents open;
 
-  /** The intents from {@link #firstOpen} on, in a ring; null where one has its outcome. */
-  private @Nullable Receipt[] ring = new Receipt[16];
-
-  private long firstOpen;
-  private long nextSequence;
   private long offset;
   private long origin;
   private long committed;
@@ -40,18 +34,35 @@ public final class Decoder {
   private long wereUnknown;
   private boolean ended;
 
+  /** Gives each transfer whole, as its definite outcome is read. */
+  public Decoder(long stream, Cursor start, Consumer<Transfer> transfers) {
+    this(stream, start, new OpenIntents(start.firstOpen()), transfers);
+  }
+
   public Decoder(long stream, Cursor start, Sink sink) {
+    this(stream, start, new OpenIntents(start.firstOpen()), sink);
+  }
+
+  private Decoder(long stream, Cursor start, OpenIntents open, Consumer<Transfer> transfers) {
+    this(
+        stream,
+        start,
+        open,
+        (sequence, outcome, position, settled) ->
+            transfers.accept(Transfer.of(stream, open.get(sequence), outcome, position, settled)));
+  }
+
+  private Decoder(long stream, Cursor start, OpenIntents open, Sink sink) {
     this.stream = stream;
     this.sink = sink;
+    this.open = open;
     acknowledged = new Acknowledged.Builder(start.acknowledged(), start.nextSequence());
     firstSequence = start.firstOpen();
-    firstOpen = firstSequence;
-    nextSequence = firstSequence;
-    for (Receipt open : start.open()) {
-      passTo(open.sequence());
-      hold(open);
+    for (Receipt intent : start.open()) {
+      open.passTo(intent.sequence());
+      open.add(intent);
     }
-    passTo(start.nextSequence());
+    open.passTo(start.nextSequence());
     offset = start.offset();
     origin = start.origin();
     committed = start.counts().committed();
@@ -67,11 +78,11 @@ public final class Decoder {
       long head = records.unsigned();
       int kind = (int) head & ((1 << Encoder.KIND_BITS) - 1);
       switch (kind) {
-        case Encoder.INTENT -> intent(Codec.intent(nextSequence, records));
+        case Encoder.INTENT -> intent(Codec.intent(open.next(), records));
         case Encoder.ORIGIN -> origin = records.unsigned();
         case Encoder.END -> ended = true;
         case Encoder.IN_DOUBT -> {}
-        default -> outcome(nextSequence - 1 - (head >>> Encoder.KIND_BITS), kind, records);
+        default -> outcome(open.next() - 1 - (head >>> Encoder.KIND_BITS), kind, records);
       }
     }
   }
@@ -81,7 +92,7 @@ public final class Decoder {
   }
 
   public Counts counts() {
-    return new Counts(committed, aborted, nextSequence - committed - aborted, wereUnknown);
+    return new Counts(committed, aborted, open.next() - committed - aborted, wereUnknown);
   }
 
   public long offset() {
@@ -94,40 +105,17 @@ public final class Decoder {
 
   /** Every intent with a lower sequence number has a definite outcome. */
   public long firstOpen() {
-    return firstOpen;
+    return open.first();
   }
 
   /** The intents that have no definite outcome. */
   public List<Receipt> open() {
-    List<Receipt> open = new ArrayList<>();
-    for (long sequence = firstOpen; sequence < nextSequence; sequence++) {
-      Receipt intent = ring[index(sequence)];
-      if (intent != null) {
-        open.add(intent);
-      }
-    }
-    return open;
+    return open.all();
   }
 
   private void intent(Receipt intent) {
     sink.intent(intent);
-    hold(intent);
-  }
-
-  private void passTo(long sequence) {
-    while (nextSequence < sequence) {
-      hold(null);
-    }
-  }
-
-  private void hold(@Nullable Receipt intent) {
-    if (nextSequence - firstOpen >= ring.length) {
-      // With a copy in each half, every entry is also where the wider mask looks for it.
-      @Nullable Receipt[] wider = Arrays.copyOf(ring, ring.length * 2);
-      System.arraycopy(ring, 0, wider, ring.length, ring.length);
-      ring = wider;
-    }
-    ring[index(nextSequence++)] = intent;
+    open.add(intent);
   }
 
   private void outcome(long sequence, int kind, In records) {
@@ -141,24 +129,25 @@ public final class Decoder {
       // A cursor of segment format 1 does not list its open intents.
       return;
     }
-    int at = index(sequence);
-    Receipt intent = ring[at];
-    if (sequence < firstOpen || sequence >= nextSequence || intent == null) {
-      throw new IllegalStateException(Streams.name(stream) + "-" + sequence + " is not open");
+    if (!open.has(sequence)) {
+      throw notOpen(sequence);
     }
-    Outcome outcome = commit ? Outcome.COMMITTED : Outcome.ABORTED;
-    Transfer transfer = Transfer.of(stream, intent, outcome, position, settled);
     if (kind == Encoder.COMMITTED) {
-      acknowledged.add(transfer, nextSequence);
+      acknowledge(sequence, position);
     }
-    sink.outcome(transfer);
-    ring[at] = null;
-    while (firstOpen < nextSequence && ring[index(firstOpen)] == null) {
-      firstOpen++;
-    }
+    sink.outcome(sequence, commit ? Outcome.COMMITTED : Outcome.ABORTED, position, settled);
+    open.close(sequence);
   }
 
-  private int index(long sequence) {
-    return (int) sequence & (ring.length - 1);
+  private void acknowledge(long sequence, long position) {
+    if (acknowledged.wouldBeEarliest(position)) {
+      acknowledged.earliest(
+          Transfer.of(stream, open.get(sequence), Outcome.COMMITTED, position, false));
+    }
+    acknowledged.add(sequence, open.moved(sequence), position, open.next());
+  }
+
+  private IllegalStateException notOpen(long sequence) {
+    return new IllegalStateException(Streams.name(stream) + "-" + sequence + " is not open");
   }
 }

@@ -34,14 +34,15 @@ public final class OutcomeIndex implements Decoder.Sink {
   }
 
   public static byte state(Transfer transfer) {
-    return switch (transfer.outcome()) {
+    return state(transfer.outcome(), transfer.settled());
+  }
+
+  private static byte state(Outcome outcome, boolean settled) {
+    return switch (outcome) {
       case UNKNOWN -> IntentLogReader.Outcomes.OPEN;
-      case ABORTED ->
-          transfer.settled() ? IntentLogReader.Outcomes.FENCED : IntentLogReader.Outcomes.ABORTED;
+      case ABORTED -> settled ? IntentLogReader.Outcomes.FENCED : IntentLogReader.Outcomes.ABORTED;
       case COMMITTED ->
-          transfer.settled()
-              ? IntentLogReader.Outcomes.SETTLED
-              : IntentLogReader.Outcomes.ACKNOWLEDGED;
+          settled ? IntentLogReader.Outcomes.SETTLED : IntentLogReader.Outcomes.ACKNOWLEDGED;
     };
   }
 
@@ -54,11 +55,11 @@ public final class OutcomeIndex implements Decoder.Sink {
   }
 
   @Override
-  public void outcome(Transfer transfer) {
-    if (transfer.sequence() >= first) {
-      int at = (int) (transfer.sequence() - zero);
-      states[at] = state(transfer);
-      positions[at] = transfer.version();
+  public void outcome(long sequence, Outcome outcome, long position, boolean settled) {
+    if (sequence >= first) {
+      int at = (int) (sequence - zero);
+      states[at] = state(outcome, settled);
+      positions[at] = position;
     }
   }
 
