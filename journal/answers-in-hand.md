@@ -27,6 +27,19 @@ The comparison of two members' lists of one area stays. It still judges a copy t
 
 Once a missing history no longer cleared a doubt, a sound run of `StaleBalancesSimulationTest` became inconclusive. The audit had dropped the history that would have cleared the read while the suspicion waited for its answer. An open suspicion of a worker's read now keeps that history for up to 48 more windows. Of ten seeds of that test, in which the store keeps little history and a worker's call takes 2.5 s, one is still inconclusive; all ten passed before, some only because the doubt was dropped.
 
-That was not enough. A sound run whose lead auditor was killed also became inconclusive, because the successor does not know the history that its predecessor kept. So a missing history now leaves a doubt open only if the heartbeat was already old when it was read. A wrong balance beside a recent heartbeat can still pass if the audit then loses that history, and the README lists this.
+That was not enough. A sound run whose lead auditor was killed also became inconclusive, because the successor does not know the history that its predecessor kept. So a missing history now leaves a doubt open only if the heartbeat was already old when it was read. That left a false pass, which the next section ends.
 
-A sound follower that applied commits in batches was accused in `BatchedFollowerSimulationTest`. The balance that it had shown was in its history, but before the leg, among the changes of one position. Any change at the receipt's position now clears such a read, and followers are not sampled, since their history need not have each balance that they showed. They keep the old rule, which the README lists.
+A sound follower that applied commits in batches was accused in `BatchedFollowerSimulationTest`. The balance that it had shown was in its history, but before the leg, among the changes of one position. Any change at the receipt's position now clears such a read, and followers are not sampled, since their history need not have each balance that they showed. That second half was a wrong guess: the first half was the whole cure. Followers are sampled again, and the batched follower passes.
+
+## The history outlives the lead auditor
+
+The false pass was wider than the README had said. A store that promised fresh reads lied for 0.6 s, and the lead auditor was killed 1.4 s or 1.9 s later. All six simulated runs passed, because the successor began at the verified heartbeat and cleared every usual doubt from before it.
+
+| option | verdict |
+|---|---|
+| Leave such a doubt open | Tried before. Sound runs become inconclusive, since five samples a second are always under way. |
+| Hand the captured pieces to the successor | Not built. The dead leader may have been the only auditor that held them, and the store's pin has let them go. |
+| Let the successor leave the pin alone for some seconds | Not built. If leaders keep dying, nobody renews the lease. |
+| Pin the 16 verified windows that doubts may need, and keep that place in the facts (`KeptPast`) | Chosen. The successor reads that stretch from the store. |
+
+Only a store with a copy that cannot read the past pays for this, with about four more seconds of history. The pin gives that up when the store's budget for history is 60% used, as it does for a total that is being summed.

@@ -296,6 +296,11 @@ public final class Audit {
     }
   }
 
+  /** The history before the progress that the store must keep for doubtful reads, if any. */
+  public Optional<KeptPast> keptPast() {
+    return doubts.keptPast();
+  }
+
   public List<WindowEnd> marksToHandOn() {
     List<Window> all = Stream.concat(windows.unverified().stream(), delayed.stream()).toList();
     int stride = 1 + all.size() / MARKS_HANDED_ON;

@@ -1,5 +1,9 @@
 package io.ledgerwatch.harness.check;
 
+import io.ledgerwatch.audit.capture.Layout;
+
+import java.util.Optional;
+
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
@@ -115,12 +119,19 @@ final class DoubtAudit {
   private final Map<Suspicion, Case> cases = new LinkedHashMap<>();
   private final Map<String, Long> verifiedWhenHeard = new HashMap<>();
 
+  /** The window at which this audit began, and the history before it that an earlier one kept. */
+  private final Window first;
+
+  private final KeptPast inherited;
+
   DoubtAudit(Loop loop, Auditors auditors, Windows windows, FactKeeper keeper) {
     this.loop = loop;
     this.auditors = auditors;
     this.windows = windows;
     this.keeper = keeper;
-    marked(windows.verified());
+    first = windows.verified();
+    inherited = keeper.facts().part(KeptPast.NONE);
+    marked(first);
   }
 
   void marked(Window window) {
@@ -153,6 +164,25 @@ final class DoubtAudit {
         .findFirst()
         .orElse(windows.verified())
         .own(copy);
+  }
+
+  /** The history that the store must keep, if reads of some copy can be judged by nothing else. */
+  Optional<KeptPast> keptPast() {
+    Layout layout = auditors.layout();
+    if (layout.copies().stream().allMatch(copy -> layout.kind(copy).oldReads())) {
+      return Optional.empty();
+    }
+    Window verified = windows.verified();
+    Map<String, Long> positions = new HashMap<>();
+    for (String copy : layout.copies()) {
+      List<Piece> past = history(copy, 0, verified.ordinal());
+      positions.put(copy, past.isEmpty() ? verified.own(copy) : past.get(0).after());
+    }
+    return Optional.of(new KeptPast(inherits() ? inherited.window() : kept.firstKey(), positions));
+  }
+
+  private boolean inherits() {
+    return kept.containsKey(first.ordinal()) && !inherited.equals(KeptPast.NONE) && inherited.window() < first.ordinal();
   }
 
   /** {@code checked} gives the window through which a copy's history has passed every check. */
@@ -324,10 +354,17 @@ final class DoubtAudit {
    * transfer, but not the one before that.
    */
   private List<Piece> history(Case one, long through) {
+    return history(one.copy(), Math.min(one.doubt.since().ordinal() - 1, through), through);
+  }
+
+  private List<Piece> history(String copy, long after, long through) {
     List<Piece> pieces = new ArrayList<>();
-    long after = Math.min(one.doubt.since().ordinal() - 1, through);
+    long start = inherited.positions().getOrDefault(copy, Long.MAX_VALUE);
+    if (inherits() && after < first.ordinal() && start < first.own(copy)) {
+      pieces.addAll(auditors.layout().split(Piece.history(copy, KeyRange.ALL, start, first.own(copy))));
+    }
     for (Window window : kept.subMap(after, false, through, true).values()) {
-      TalliedRead read = window.histories.get(one.copy());
+      TalliedRead read = window.histories.get(copy);
       if (read != null && read.isGap()) {
         pieces.clear();
       } else if (read != null) {

@@ -1,5 +1,9 @@
 package io.ledgerwatch.harness.lead;
 
+import io.ledgerwatch.harness.facts.Facts;
+
+import io.ledgerwatch.harness.check.KeptPast;
+
 import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Reason;
@@ -30,7 +34,7 @@ public final class Pin {
   /** Progress that this leader has seen, from that at which the store was last pinned. */
   private final NavigableMap<Long, Progress> seen = new TreeMap<>();
 
-  private @Nullable Progress pinned;
+  private @Nullable Progress saved;
   private double used;
   private boolean full;
   private boolean renewing;
@@ -46,8 +50,8 @@ public final class Pin {
   }
 
   /** The latest progress that is on two disks; null before the first. */
-  @Nullable Progress pinned() {
-    return pinned;
+  @Nullable Progress savedProgress() {
+    return saved;
   }
 
   /** The share of the store's budget for history that is in use. */
@@ -72,21 +76,30 @@ public final class Pin {
    * @param savedTwice the window of the progress on two nodes' disks, where any successor can start
    * @param summedFrom a window from which the store's own totals that are under way may read. The
    *     pin waits there, unless the history is getting too large
+   * @param doubted where the pin waits in the same way, for the sake of doubtful reads
    */
-  void renew(Progress latest, long savedTwice, long summedFrom) {
+  void renew(Progress latest, long savedTwice, long summedFrom, Optional<KeptPast> doubted) {
     seen.put(latest.window(), latest);
     Map.Entry<Long, Progress> safe = seen.floorEntry(savedTwice);
     if (safe != null) {
-      pinned = safe.getValue();
+      saved = safe.getValue();
       Long kept = seen.floorKey(used > ROOMY ? savedTwice : Math.min(savedTwice, summedFrom));
       seen.headMap(Objects.requireNonNullElse(kept, seen.firstKey())).clear();
     }
-    if (renewing || pinned == null || pins.isEmpty()) {
+    if (renewing || saved == null || pins.isEmpty()) {
       return;
     }
+    Progress oldest = seen.firstEntry().getValue();
+    Map<String, Long> positions = new TreeMap<>(oldest.positions());
+    doubted.ifPresent(
+        past -> {
+          KeptPast kept = used > ROOMY ? new KeptPast(oldest.window(), positions) : past;
+          keeper.learn(Facts.of(kept));
+          keeper.facts().part(KeptPast.NONE).positions().forEach((copy, at) -> positions.merge(copy, at, Math::min));
+        });
     renewing = true;
     loop.when(
-        pins.get().pin(Pins.AUDIT, seen.firstEntry().getValue().positions(), LEASE),
+        pins.get().pin(Pins.AUDIT, positions, LEASE),
         (share, error) -> {
           renewing = false;
           failure = error == null ? "" : String.valueOf(StoreException.of(error).getMessage());

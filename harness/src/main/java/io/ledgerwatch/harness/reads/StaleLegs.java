@@ -116,12 +116,10 @@ final class StaleLegs {
     }
   }
 
-  /**
-   * A follower may apply commits in batches, so its history need not have each balance it showed.
-   */
+  
   private boolean takesASample() {
     if (copy.readsThePast()
-        || copy.store().kind(copy.copy()).downstream()
+        
         || loop.nanoTime() - sampleDueAt < 0) {
       return false;
     }

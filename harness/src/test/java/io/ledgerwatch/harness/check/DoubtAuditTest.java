@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.check;
 
+import java.util.Map;
+
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -43,6 +45,7 @@ class DoubtAuditTest {
 
   private final Changes history = new Changes(4);
   private final Changes earlier = new Changes(4);
+  private KeptPast inherited = KeptPast.NONE;
   private boolean mayBeStale;
   private boolean usual = true;
   private boolean copyAnswers = true;
@@ -113,11 +116,9 @@ class DoubtAuditTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a new lead auditor does not know the history that its predecessor kept",
-      failsWith = "the balance that nobody could look up")
-  void soItIsIfTheAuditLosesThatHistoryAfterTheRead() {
+  void aNewLeaderLooksForABalanceInTheHistoryThatItsPredecessorKept() {
     shown = new Heartbeat(1, 1, 1);
+    inherited = new KeptPast(0, Map.of("a", 1L));
     mayBeStale = true;
 
     assertThat(open()).as("the balance that nobody could look up").hasSize(1);
@@ -178,7 +179,10 @@ class DoubtAuditTest {
     when(auditors.read(any()))
         .thenReturn(completedFuture(new Capture(List.of(), List.of(earlier))));
     Window start = new Window(new Heartbeat(1, 1, 1), 0, 1, true);
-    Window end = new Window(new Heartbeat(2, 2, 2), 0, 2, true);
+    start.positions.put("a", 2L);
+ when(layout.split(any())).then(call -> List.of(call.<Piece>getArgument(0)));
+ keeper.learn(Facts.of(inherited));
+ Window end = new Window(new Heartbeat(2, 2, 2), 0, 2, true);
     end.histories.put(
         "a", new TalliedRead(List.of(Piece.history("a", KeyRange.ALL, 2, 9)), PieceTally.ZERO));
     Windows windows = mock(Windows.class);

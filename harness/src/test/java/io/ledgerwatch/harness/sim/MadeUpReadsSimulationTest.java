@@ -90,9 +90,6 @@ class MadeUpReadsSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a balance in a follower's snapshot is doubted only if its account then rests",
-      failsWith = "found \\[].*PASS")
   void aMadeUpBalanceInAFollowersSnapshotFailsTheRunThoughEveryAccountKeepsChanging() {
     Schedules.requireStillHold(
         Schedules.withModes(
@@ -102,6 +99,20 @@ class MadeUpReadsSimulationTest {
         10,
         12,
         18);
+  }
+
+  @Test
+  void aMadeUpBalanceIsFoundThoughTheLeadAuditorDiesBeforeItHasJudgedIt() {
+    Schedules.requireStillHold(
+        seed ->
+            new Lying(seed, Told.IN_FRESH_READS, MadeUpReadsSimulationTest::tooHigh) {
+              @Override
+              public void plan() {
+                underLoad(5000, 5001, () -> lying = true);
+                underLoad(5600, 5601, () -> lying = false);
+                underLoad(7000, 7001, () -> leader().ifPresent(name -> world.node(name).kill()));
+              }
+            }, 1, 2, 3);
   }
 
   private static void playWithWrongBalances(Told where) {
@@ -137,7 +148,7 @@ class MadeUpReadsSimulationTest {
   private static class Lying extends RunSchedule {
     private final Told where;
     private final Lie lie;
-    private boolean lying;
+    boolean lying;
 
     Lying(long seed, Told where, Lie lie) {
       super(seed, false);
