@@ -30,3 +30,16 @@ Time was at first withdrawn for history that the copy had dropped too. A copy th
 The difference of the two can fall. So the leader judges it once, as it ends the load, and the verdict does not judge it again: a copy that came back during the close would otherwise spoil a sound run that can no longer make the time up.
 
 This catches no more faults than before. It claims less, and the load runs longer.
+
+## A backlog as the load ends
+
+That left a false pass. A backlog that came after the leader's one judgement was skipped, and its time was never made up.
+
+| option | verdict |
+|---|---|
+| Judge the withdrawn time again in the verdict | The load ends as soon as the time is enough, so one withdrawn millisecond would make a sound run inconclusive. |
+| Remember skipped stretches, and read them in the close | It meets no brief fault, since those commits were applied long before. It would only make the figure look right. |
+| Stop skipping once the phase is "closing" | A backlog that is skipped just before the leader hears of it is still lost. |
+| Stop skipping once the area's own count has reached the plan's duration | Chosen. The leader cannot end the load before the reader's count says so, so there is no race. |
+
+The backlog is listed in stretches whose width is halved or doubled, and each is read back at once. One counter in the area's facts is odd while that goes on, which bars a pass and survives a change of reader.

@@ -45,7 +45,7 @@ public final class FactFiles implements FactKeeper.Shelf {
           .add(AreaReading.class, "missedSteps", 0L)
           .add(AreaReading.class, "keptUpMillis", 0L)
           .add(AreaReading.class, "withdrawnMillis", 0L)
-          .add(AreaReading.class, "filled", null)
+          .add(AreaReading.class, "filled", null).add(AreaReading.class, "backlogs", 0L)
           .add(AreaReading.Stretch.class, "gap", 0L)
           .add(Chain.Term.class, "afterAnotherRun", false)
           .add(Chain.Term.class, "holder", null)

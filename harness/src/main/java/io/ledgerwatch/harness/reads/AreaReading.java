@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param keptUpMillis for how long some reader has asked under load, and seemed to keep up
  * @param withdrawnMillis the part of that time whose commits were then read back late or never
  * @param filled where the copy was when it last showed the bank; null if that is not known
+ * @param backlogs grows by one when a reader begins to read a {@link Backlog} back, and again when
+ *     it has finished. It is {@link #ABANDONED} if that can never happen
  */
 @JsonInclude(JsonInclude.Include.NON_DEFAULT)
 public record AreaReading(
@@ -42,7 +44,9 @@ public record AreaReading(
     long missedSteps,
     long keptUpMillis,
     long withdrawnMillis,
-    Refills.@Nullable Place filled) {
+    Refills.@Nullable Place filled, long backlogs) {
+  static final long ABANDONED = Long.MAX_VALUE;
+
   private static final int MAX_STRETCHES = 6;
   private static final Comparator<Stretch> OUTERMOST_FIRST =
       Comparator.comparingLong(Stretch::from)
@@ -76,11 +80,11 @@ public record AreaReading(
   }
 
   static AreaReading unreadFor(String copy, long millis) {
-    return new AreaReading(copy, List.of(), millis, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, null);
+    return new AreaReading(copy, List.of(), millis, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, 0);
   }
 
   static AreaReading filledAt(String copy, Refills.@Nullable Place place) {
-    return new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, place);
+    return new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, place, 0);
   }
 
   AreaReading merge(AreaReading other) {
@@ -121,12 +125,16 @@ public record AreaReading(
         Math.max(missedSteps, other.missedSteps),
         Math.max(keptUpMillis, other.keptUpMillis),
         Math.max(withdrawnMillis, other.withdrawnMillis),
-        Refills.Place.later(filled, other.filled));
+        Refills.Place.later(filled, other.filled), Math.max(backlogs, other.backlogs));
   }
 
   /** The time under load whose commits were read back in time, as far as is known now. */
   long readBackMillis() {
     return keptUpMillis - withdrawnMillis;
+  }
+
+  boolean owesABacklog() {
+    return backlogs % 2 == 1;
   }
 
   /** The longest wait for a sweep, from when reading was due until the last question. */

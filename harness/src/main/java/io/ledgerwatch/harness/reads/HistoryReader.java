@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.reads;
 
+import java.time.Duration;
+
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
@@ -21,8 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the history of a copy that lists its own changes and reads at a position, in steps from
- * one newest position to the next. It never does sums with positions, so they may be counters or
- * timestamps.
+ * one newest position to the next. Positions may be counters or timestamps.
  */
 final class HistoryReader implements Reader {
   /** After this long without a step, a reader goes on from where another has got to. */
@@ -63,6 +64,8 @@ final class HistoryReader implements Reader {
   private final Deque<Step> lastSteps = new ArrayDeque<>();
   private final OwedList owedList;
   private final Supplier<Reader> plainReader;
+ private final Backlog backlog = new Backlog();
+ private final Duration load;
 
   /**
    * How far it may be behind before the load waits: half a brief fault, as word to the workers
@@ -74,6 +77,10 @@ final class HistoryReader implements Reader {
   private long anotherAt;
   private long callNanos;
   private long steppedAt;
+
+ /** When the newest position was last asked for in a step that reached it. */
+ private long caughtUpAt;
+
 
   private long steps;
   private boolean stepping;
@@ -113,6 +120,8 @@ final class HistoryReader implements Reader {
     receipts = new ShownReceipts(listener::takenBack);
     waitAfterNanos = Sweeps.BRIEF_FAULT_NANOS / (Roster.of(spec).isLarge() ? 1 : 2);
     steppedAt = loop.nanoTime();
+    caughtUpAt = steppedAt;
+    load = spec.duration();
     for (KeyRange range : area.partitions()) {
       int number = partitions.size();
       KeyRange accounts = range.intersect(spec.bank().keys()).orElse(new KeyRange(0, 0));
@@ -206,13 +215,14 @@ final class HistoryReader implements Reader {
       skipTo(newest);
     } else if (late && anotherAt > position) {
       skipTo(Math.min(anotherAt, newest));
-    } else if (late && (listFailed || slices.changesIn(lag) > slices.mostChanges())) {
+    } else if (late && (listFailed || slices.changesIn(lag) > slices.mostChanges()) && !sweeps.mayHaveEnded(load)) {
       // The load waits for readers, so the copy was away. Its backlog would keep this reader from
       // the new commits, and the audit reads it.
       passOverTo(newest);
     }
     long after = position;
-    long step = steps++;
+ long through = backlog.end(after, newest);
+ long step = steps++;
     int count = slices.count();
     int most = slices.mostChanges();
     long startedAt = steppedAt;
@@ -222,34 +232,34 @@ final class HistoryReader implements Reader {
     loop.when(
         Futures.all(
             area.partitions().stream()
-                .map(range -> copy.changes(slices.of(range, count, step), after, newest, most))
-                .toList()),
+                .map(range -> copy.changes(slices.of(range, count, step), after, through, most)).toList()),
         (listed, failure) -> {
           stepping = false;
           listFailed = failure != null;
           if (after < newest) {
             owedList.ended(listFailed);
           }
-          if (failure == null) {
+          if (failure == null && longest(listed) >= most && sweeps.mayHaveEnded(load) && backlog.narrow(after, through)) {
+            sweeps.owesABacklog(true);
+            step();
+          } else if (failure == null) {
+            backlog.listed((double) longest(listed) / most, through == newest);
+            caughtUpAt = through == newest ? askedAt : caughtUpAt;
             measure(listed, count, startedAt);
             boolean inTime = !isSlow(loop.nanoTime() - startedAt, Sweeps.BRIEF_FAULT_NANOS);
-            boolean readAll = take(listed, count, most, after, newest, askedAt);
+            boolean readAll = take(listed, count, most, after, through, through == newest);
             // With few changes it is the store that is slow, and less load would not help.
             sweeps.stepped(!(inTime && readAll) && size(listed) > Slices.MANY_CHANGES);
             checkLists(listed, count, most, after, startedAt);
             failed = false;
-            if (overdue) {
+            if (overdue || through < newest) {
               step();
             }
           } else {
             fail();
             if (CopyCalls.isCollected(failure)) {
               // The audit has its own rules for lost history, which more load must not water down.
-              readBacks.passOver();
-              skipTo(newest);
-            }
-          }
-        });
+              readBacks.passOver(); sweeps.skipped(); skipTo(newest); } } });
   }
 
   private void measure(List<List<Changes>> listed, int count, long startedAt) {
@@ -274,7 +284,7 @@ final class HistoryReader implements Reader {
 
   private void checkLists(
       List<List<Changes>> listed, int count, int most, long after, long startedAt) {
-    if (listed.stream().anyMatch(pages -> CopyCalls.count(pages) >= most)) {
+    if (longest(listed) >= most) {
       tallies.skip();
       return;
     }
@@ -286,14 +296,17 @@ final class HistoryReader implements Reader {
         listed.stream().flatMap(List::stream).toList(), after, position, count == 1, unbroken);
   }
 
+  private static int longest(List<List<Changes>> listed) {
+    return listed.stream().mapToInt(CopyCalls::count).max().orElse(0);
+  }
+
   private static int size(List<List<Changes>> listed) {
     return listed.stream().mapToInt(CopyCalls::count).sum();
   }
 
   /** Says whether all the rows that were listed are read back. */
   private boolean take(
-      List<List<Changes>> listed, int count, int most, long after, long through, long askedAt) {
-    if (size(listed) > 1) {
+      List<List<Changes>> listed, int count, int most, long after, long through, boolean toTheNewest) { if (size(listed) > 1) {
       long now = loop.nanoTime();
       lastSteps.removeIf(step -> now - step.at() > READ_AGAIN_NANOS);
       lastSteps.add(new Step(after, now));
@@ -301,11 +314,11 @@ final class HistoryReader implements Reader {
     listed.forEach(pages -> pages.forEach(receipts::take));
     position = through;
     steppedAt = loop.nanoTime();
-    boolean readAll = listed.stream().allMatch(pages -> CopyCalls.count(pages) < most);
+    boolean readAll = longest(listed) < most;
     if (!readAll) {
       passOverABacklog(after, through);
     }
-    Consumer<Boolean> readBack = readBacks.add(askedAt, after < through, partitions.size());
+    Consumer<Boolean> readBack = readBacks.add(caughtUpAt, after < through, toTheNewest, partitions.size());
     for (int i = 0; i < partitions.size(); i++) {
       PartitionReader partition = partitions.get(i);
       KeyRange range = area.partitions().get(i);
@@ -326,8 +339,7 @@ final class HistoryReader implements Reader {
 
   /** The heartbeats in a backlog tell for how long the load ran to make it. */
   private void passOverABacklog(long after, long through) {
-    sweeps.late();
-    LongConsumer lasted = sweeps.passedOverABacklog();
+    sweeps.late(); sweeps.skipped(); LongConsumer lasted = sweeps.passedOverABacklog();
     loop.when(
         copy.heartbeatsBetween(after, through),
         (heartbeats, failure) ->
@@ -336,8 +348,7 @@ final class HistoryReader implements Reader {
 
   /** Skips commits that no reader is known to have read, so the load owes their time again. */
   private void passOverTo(long newest) {
-    sweeps.withdraw();
-    readBacks.passOver();
+    sweeps.withdraw(); sweeps.skipped(); readBacks.passOver();
     skipTo(newest);
   }
 

@@ -42,6 +42,9 @@ public record Reading(List<AreaReading> areas, long judged, long owedMillis)
   /** One area in so many may be slow without lowering the load, while it passes no commit over. */
   private static final int AREAS_FOR_A_SLOW_ONE = 20;
 
+  /** A reader that is stuck repeats a few rows, and takes minutes for so many. */
+  private static final long MANY_ROWS = 100_000;
+
   /** What a run of this duration owes before anything is read. */
   public static Reading owedFor(Duration load) {
     return new Reading(List.of(), 0, load.toMillis() / OWED_PART_OF_THE_LOAD);
@@ -60,8 +63,7 @@ public record Reading(List<AreaReading> areas, long judged, long owedMillis)
   }
 
   /**
-   * The rest of the {@link #shortfall} is judged once, by the leader that ends the load. Time that
-   * is withdrawn after that can no longer be made up, and shows in the copy's unread time.
+   * The rest of the {@link #shortfall} is judged once, by the leader that ends the load. No time can be made up after that, so readers then owe the commits of a backlog themselves.
    */
   @Override
   public List<Reason> doubts(Setting setting, Facts facts) {
@@ -72,7 +74,22 @@ public record Reading(List<AreaReading> areas, long judged, long owedMillis)
     RunClock clock = facts.clock();
     long most =
         clock.loadStartedAt() == null ? owedMillis : clock.loadMillis() / OWED_PART_OF_THE_LOAD;
-    return new Reading(areas, judged, Math.min(owedMillis, most)).tooFewAnswers().stream().toList();
+    return Stream.concat(
+            new Reading(areas, judged, Math.min(owedMillis, most)).tooFewAnswers().stream(),
+            areas.stream()
+                .filter(AreaReading::owesABacklog)
+                .map(AreaReading::copy)
+                .distinct()
+                .map(copy -> new Reason(ReasonCode.TOO_LITTLE_READING, "%s showed a backlog of commits as the load ended, which has not been read back.".formatted(copy))))
+        .toList();
+  }
+
+  @Override
+  public long headway(Facts facts) {
+    return areas.stream()
+        .filter(area -> area.owesABacklog() && area.backlogs() != AreaReading.ABANDONED)
+        .mapToLong(area -> area.checked() / MANY_ROWS)
+        .sum();
   }
 
   /** Why the reading under load is not enough yet. */

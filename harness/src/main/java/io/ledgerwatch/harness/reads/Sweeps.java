@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.reads;
 
+import java.time.Duration;
+
 import java.time.Clock;
 import java.util.BitSet;
 import java.util.List;
@@ -24,8 +26,7 @@ final class Sweeps {
     LOADED_MILLIS,
     MISSED_STEPS,
     KEPT_UP_MILLIS,
-    WITHDRAWN_MILLIS
-  }
+    WITHDRAWN_MILLIS, BACKLOGS }
 
   private final String origin;
   private final Clock clock;
@@ -50,6 +51,9 @@ final class Sweeps {
 
   /** The time that this node has counted as kept up since then. */
   private long unconfirmedMillis;
+
+  /** The most time that has counted as read back, of which the lead auditor may have heard. */
+  private long mostReadBackMillis;
 
   private int missedInARow;
   private boolean lacksAList;
@@ -204,6 +208,29 @@ final class Sweeps {
 
   void learn(AreaReading other) {
     known = known.merge(other);
+    mostReadBackMillis = Math.max(mostReadBackMillis, known.readBackMillis());
+  }
+
+  /** Whether a load of this length may have been ended, so that no time can be made up any more. */
+  boolean mayHaveEnded(Duration load) {
+    return mostReadBackMillis >= load.toMillis() || known.owesABacklog();
+  }
+
+  /** Notes whether a backlog is waiting to be read back. */
+  void owesABacklog(boolean now) {
+    if (now != known.owesABacklog() && known.backlogs() != AreaReading.ABANDONED) {
+      add(Map.of(Count.BACKLOGS, 1L));
+    }
+  }
+
+  /** Notes that commits are skipped. Only further load can make up for those of a backlog. */
+  void skipped() {
+    if (known.owesABacklog() && underLoad.getAsBoolean()) {
+      withdraw();
+      owesABacklog(false);
+    } else if (known.owesABacklog()) {
+      add(Map.of(Count.BACKLOGS, AreaReading.ABANDONED - known.backlogs()));
+    }
   }
 
   AreaReading known() {
@@ -241,7 +268,7 @@ final class Sweeps {
             known.missedSteps() + more.getOrDefault(Count.MISSED_STEPS, 0L),
             known.keptUpMillis() + more.getOrDefault(Count.KEPT_UP_MILLIS, 0L),
             known.withdrawnMillis() + more.getOrDefault(Count.WITHDRAWN_MILLIS, 0L),
-            null));
+            null, known.backlogs() + more.getOrDefault(Count.BACKLOGS, 0L)));
   }
 
   /** A sweep counts for the time since the last one, but for no more than a brief fault lasts. */

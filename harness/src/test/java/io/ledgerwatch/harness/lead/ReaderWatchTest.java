@@ -30,6 +30,6 @@ class ReaderWatchTest {
   }
 
   private static AreaReading asked(String copy, int second) {
-    return new AreaReading(copy, List.of(), 0, 1000L * second, 0, 0, 0, 0, 0, 0, 0, 0, 0, null);
+    return new AreaReading(copy, List.of(), 0, 1000L * second, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, 0);
   }
 }

@@ -29,7 +29,7 @@ class UnreadLoadTest {
     long load = spec.duration().toMillis();
     AreaReading area =
         new AreaReading(
-            "primary", List.of(), 0, 0, 0, 0, 0, 0, 0, load, 0, load, withdrawnMillis, null);
+            "primary", List.of(), 0, 0, 0, 0, 0, 0, 0, load, 0, load, withdrawnMillis, null, 0);
     Reading reading = Reading.owedFor(spec.duration()).merge(new Reading(List.of(area), 0, 0));
     Facts facts = mock(Facts.class);
     when(facts.phase()).thenReturn(Phase.LOAD);

@@ -28,6 +28,6 @@ class FleetReadPaceTest {
   }
 
   private static AreaReading late(long steps) {
-    return new AreaReading("primary", List.of(), 0, 0, 0, 0, 0, 0, steps, 0, 0, 0, 0, null);
+    return new AreaReading("primary", List.of(), 0, 0, 0, 0, 0, 0, steps, 0, 0, 0, 0, null, 0);
   }
 }

@@ -777,8 +777,31 @@ class ReadersTest {
     assertThat(facts.passedOver()).hasSize(2);
   }
 
-  @Test
-  void theHeartbeatsInABacklogTellItsLengthIfTheCopyNeverStoodStill() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBacklogAfterTheLoadIsReadBackSoThatABriefWrongReadInItIsMet(boolean timestamps) {
+    sharded = false;
+    start(1, CopyKind.MEMBER, timestamps);
+    run(Specs.LOAD.toMillis());
+    world.node("load").kill();
+    underLoad = false;
+    run(500);
+
+    transfer(100_000);
+    long slot = Streams.slotKey(Streams.id(0, 9), 0, 8);
+    long hidden = store.commit(Map.of(slot, "0 2 1 1".getBytes(US_ASCII)));
+    transfer(100_000);
+    store.misread = (copy, key, asked) -> key == slot ? Math.min(asked, hidden - 1) : asked;
+    run(1000);
+    store.misread = MisreadStore.NONE;
+    run(3000);
+
+    assertThat(found).isNotEmpty().allMatch(reads -> reads.rows().get(0).key() == slot);
+    assertThat(facts.areas()).allMatch(area -> area.backlogs() == 2);
+    assertThat(isEnoughFor(Specs.LOAD.toMillis())).isTrue();
+  }
+
+  @Test void theHeartbeatsInABacklogTellItsLengthIfTheCopyNeverStoodStill() {
     sharded = false;
     start(1, CopyKind.MEMBER, false);
     store.commit(Map.of(Heartbeat.KEY, new Heartbeat(1, 1, 1).bytes()));
@@ -1051,7 +1074,7 @@ class ReadersTest {
   @Test
   void everySecondThatWasPassedOverIsStillOwed() {
     AreaReading behind =
-        new AreaReading("primary", List.of(), 0, 0, 0, 0, 0, 0, 5, 60_000, 5, 50_000, 0, null);
+        new AreaReading("primary", List.of(), 0, 0, 0, 0, 0, 0, 5, 60_000, 5, 50_000, 0, null, 0);
     Reading reading =
         Reading.owedFor(Duration.ofMinutes(1)).merge(new Reading(List.of(behind), 0, 0));
 

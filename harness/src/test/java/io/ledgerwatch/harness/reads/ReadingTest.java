@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class ReadingTest {
   private static AreaReading swept(String copy, long loadedMillis, long... times) {
     AreaReading area =
-        new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0, loadedMillis, 0, 60_000, 0, null);
+        new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0, loadedMillis, 0, 60_000, 0, null, 0);
     for (long at : times) {
       area =
           area.merge(
@@ -41,7 +41,7 @@ class ReadingTest {
                   0,
                   0,
                   0,
-                  null));
+                  null, 0));
     }
     return area;
   }
@@ -92,7 +92,7 @@ class ReadingTest {
   @Test
   void theTimeBeforeTheFirstSweepAndAfterTheLastCounts() {
     assertThat(swept("a", 0, 900, 940).longestUnreadMillis(200)).isEqualTo(700);
-    AreaReading asking = new AreaReading("a", List.of(), 0, 3000, 0, 0, 0, 0, 0, 0, 0, 0, 0, null);
+    AreaReading asking = new AreaReading("a", List.of(), 0, 3000, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, 0);
     assertThat(swept("a", 0, 900, 940).merge(asking).longestUnreadMillis(200)).isEqualTo(2060);
   }
 
@@ -125,7 +125,7 @@ class ReadingTest {
   void aChangeThatWasNoticedAndNeverJudgedIsCountedWhereverItWasDropped() {
     Reading reading =
         new Reading(
-            List.of(new AreaReading("a", List.of(), 0, 0, 0, 0, 2, 10, 0, 0, 0, 0, 0, null)), 0, 0);
+            List.of(new AreaReading("a", List.of(), 0, 0, 0, 0, 2, 10, 0, 0, 0, 0, 0, null, 0)), 0, 0);
     assertThat(reading.merge(reading.judging(7)).counts(Instant.EPOCH).notJudged())
         .isEqualTo(2 + 3);
   }
@@ -148,11 +148,14 @@ class ReadingTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "only the leader that ends the load asks whether readers kept up",
-      failsWith = "the doubts of the verdict")
-  void timeThatIsWithdrawnAfterTheLoadHasEndedBarsAPass() {
-    assertThat(doubts(60_000, withdrawn(30_000))).as("the doubts of the verdict").isNotEmpty();
+  void aBacklogBarsAPassUntilItIsReadBack() {
+    assertThat(doubts(60_000, withBacklogs(1))).isNotEmpty();
+    assertThat(doubts(60_000, withBacklogs(1).merge(withBacklogs(2)))).isEmpty();
+    assertThat(doubts(60_000, withBacklogs(AreaReading.ABANDONED).merge(withBacklogs(2)))).isNotEmpty();
+  }
+
+  private static AreaReading withBacklogs(long count) {
+    return new AreaReading("a", List.of(), 0, 0, 0, 0, 0, 0, 0, 60_000, 0, 60_000, 0, null, count);
   }
 
   @Test
@@ -168,7 +171,7 @@ class ReadingTest {
   }
 
   private static AreaReading withdrawn(long millis) {
-    return new AreaReading("a", List.of(), 0, 0, 0, 0, 0, 0, 0, 60_000, 0, 61_000, millis, null);
+    return new AreaReading("a", List.of(), 0, 0, 0, 0, 0, 0, 0, 60_000, 0, 61_000, millis, null, 0);
   }
 
   @Test
@@ -188,6 +191,6 @@ class ReadingTest {
 
   private static AreaReading behind(long lateSteps, long missedSteps, long keptUpMillis) {
     return new AreaReading(
-        "a", List.of(), 0, 0, 0, 0, 0, 0, lateSteps, 60_000, missedSteps, keptUpMillis, 0, null);
+        "a", List.of(), 0, 0, 0, 0, 0, 0, lateSteps, 60_000, missedSteps, keptUpMillis, 0, null, 0);
   }
 }

@@ -1,0 +1,28 @@
+package io.ledgerwatch.harness.reads;
+
+/**
+ * Cuts a copy's backlog into stretches that one list can hold. While more load is to come, a reader
+ * skips a backlog and the run makes up its time. After that, the backlog itself must be read back.
+ * Positions may be counters or timestamps, so the width of a stretch is found by trial.
+ */
+final class Backlog {
+  private static final long NONE = Long.MAX_VALUE;
+
+  private long width = NONE;
+
+  /** Where the next list should end. */
+  long end(long after, long newest) {
+    return newest - after <= width ? newest : after + width;
+  }
+
+  /** Takes a list that was too long, and says whether a shorter one can be asked for. */
+  boolean narrow(long after, long through) {
+    width = Math.max(1, (through - after) / 2);
+    return through - after > 1;
+  }
+
+  /** Takes a whole list, with this share of the changes that one can hold. */
+  void listed(double share, boolean reachedTheNewest) {
+    width = reachedTheNewest ? NONE : share < 0.4 ? 2 * width : width;
+  }
+}
