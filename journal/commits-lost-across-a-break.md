@@ -21,7 +21,19 @@ A gap in the windows was thought to mark every rebuilt member. In one run on MyS
 
 If one member holds a transfer that the others lack, and lacks theirs, either it went back or they failed over. The order in which a stream drew its transfers decided that, and a transfer can be overtaken.
 The members' `tail` tokens are already read all through a run. Each is now kept with the heartbeat from which it is known, so this costs no further calls in a sound run. If only the lone member's token has changed, that member went back. A failover changes the others' tokens too.
-Where both sides' tokens changed, or the adapter has none, the order of transfers still decides.
+Where both sides' tokens changed, or the adapter has none, the order of transfers may still convict the lone member. If it does not, the loss says that either side may be at fault.
+
+| option for that entry | result |
+|---|---|
+| Blame no copy if the lone member already lacks commits and no heartbeat was lost | Built first. It failed in 5 of 40 simulated runs. The lone member takes heartbeats too, so a lost heartbeat proves nothing, and in one run it had no finding of its own. |
+| Blame no copy whenever one member alone has the transfer | Not built. That is every asynchronous failover whose old primary has restarted, and the entry would lose its commit. |
+| Keep the copies that lack the transfer, and say "either side" unless the lone member's `tail` is unchanged | Chosen. It held in 38 of those 40 runs. |
+
+Of the other two, one had a `split-brain` whose lower bound lay above the first transfer that the member lacked, which is mended. The other gave its bounds in the member's own numbering and said so, and the simulation's oracle compares them with the others' numbering. It is not among the test's seeds.
+
+## A restore within a gap
+
+A follower that was restored, and had then overwritten every slot and dropped its history, got bounds that began at its last verified snapshot. It had lost commits from before that. Nothing is left that shows how far it went back, so a stored row that is wrong after a gap now has the lower bound 0, on members too. Asking the tokens whether the copy restarted would keep the tighter bound for few cases, since nearly every gap comes from a restart.
 
 ## Where a copy last had the bank
 

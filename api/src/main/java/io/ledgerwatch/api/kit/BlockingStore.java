@@ -33,10 +33,10 @@ public class BlockingStore implements Store {
   private static final int READ_THREADS = 8;
 
   /**
-   * During an outage a worker keeps up to 32 single tries open beside its load, and each may hang
+   * During an outage a worker keeps up to 56 single tries open beside its load, and each may hang
    * on a shard that is down. A try that queued behind them would make the outage seem longer.
    */
-  private static final int FEWEST_LATEST_READ_THREADS = 40;
+  private static final int FEWEST_LATEST_READ_THREADS = 64;
 
   private static final Duration COMMIT_WAIT = Duration.ofSeconds(1);
   private static final int FILL_THREADS = 8;

@@ -43,7 +43,7 @@ public final class EvidenceJson {
           .add(CopyStateMismatch.class, "weighing", null)
           .add(RowExhibit.class, "readBy", null)
           .add(RowExhibit.class, "lender", null)
-          .add(Exhibit.Slot.class, "wentBack", false)
+          .add(Exhibit.Slot.class, "wentBack", false).add(Exhibit.Slot.class, "mayHaveTakenItAlone", false)
           .add(StepExhibit.class, "held", null)
           .add(PlacementExhibit.Write.class, "after", null)
           .add(PlacementExhibit.Write.class, "own", null)

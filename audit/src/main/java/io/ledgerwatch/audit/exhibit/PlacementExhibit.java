@@ -1,5 +1,9 @@
 package io.ledgerwatch.audit.exhibit;
 
+import java.util.stream.Collectors;
+
+import java.util.Set;
+
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
@@ -18,6 +22,11 @@ public record PlacementExhibit(
     TransferId id, @Nullable Transfer logged, List<Shown> copies, long aborted) implements Exhibit {
   public PlacementExhibit(TransferId id, @Nullable Transfer logged, List<Shown> copies) {
     this(id, logged, copies, 0);
+  }
+
+  /** The copies whose history has the transfer. */
+  public Set<String> shownBy() {
+    return copies.stream().filter(shown -> !shown.receipts().isEmpty()).map(Shown::copy).collect(Collectors.toSet());
   }
 
   @Override

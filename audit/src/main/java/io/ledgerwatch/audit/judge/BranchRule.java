@@ -49,6 +49,9 @@ public final class BranchRule {
             stranded.amount(),
             branch.lacked());
     boolean named = branch.own() != 0;
+    // A member that went back can lack a commit from before the last heartbeat that it shares.
+    Transfer lacking = branch.lacking();
+    long kept = lacking == null || lacking.version() == 0 ? branch.after() : Math.min(branch.after(), lacking.version() - 1);
     boolean outvoted = isOutvoted(branch);
     List<String> answered = branch.sides().stream().map(BranchExhibit.Side::copy).toList();
     return List.of(
@@ -58,7 +61,7 @@ public final class BranchRule {
             answered,
             outvoted && named && stranded.exact() ? Anomaly.Blame.OWN : Anomaly.Blame.UNPROVEN,
             named ? Long.valueOf(branch.own()) : null,
-            named ? Math.min(branch.after(), branch.own() - 1) : branch.after(),
+            named ? Math.min(kept, branch.own() - 1) : kept,
             named ? branch.own() : branch.after() + 1,
             Stream.ofNullable(transfer).toList(),
             List.of(),

@@ -120,11 +120,7 @@ final class MemberRollbackRule {
     }
     // It has later transfers at versions that it used again, where the others seem to lack them.
     if (exhibit instanceof PlacementExhibit placement) {
-      return placement.copies().stream()
-          .filter(Predicate.not(shown -> shown.receipts().isEmpty()))
-          .map(PlacementExhibit.Shown::copy)
-          .collect(Collectors.toSet())
-          .equals(lapsed);
+      return placement.shownBy().equals(lapsed);
     }
     // A transfer that those members lack too is one that the store has lost besides.
     return exhibit.showsALoss()

@@ -76,7 +76,7 @@ class RowRuleTest {
   }
 
   @Test
-  void aRowThatIsWrongAfterAGapHasBoundsFromBeforeTheGapEvenIfItIsRightLater() {
+  void aRowThatIsWrongAfterAGapHasNoLowerBoundEvenIfItIsRightLater() {
     Observation sound = new Observation(Source.ACROSS_A_GAP, "a", 10, true, "100");
     Observation wrong = seen(Source.READ, 25, "7");
 
@@ -84,7 +84,7 @@ class RowRuleTest {
     assertThat(ruling(row(sound, wrong, seen(Source.LATER_READ, 40, "100"))))
         .isEqualTo("WRONG_READ [b] UNPROVEN - (10,25]");
     assertThat(ruling(row(sound, seen(Source.BEFORE, 29, "7"), seen(Source.AFTER, 30, "2"))))
-        .isEqualTo("DAMAGED_ROW [b] UNPROVEN - (10,29]");
+        .isEqualTo("DAMAGED_ROW [b] UNPROVEN - (0,29]");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.loss;
 
+import io.ledgerwatch.harness.facts.Progress;
+
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Store;
@@ -85,7 +87,8 @@ public final class LossExaminer {
   private final int slots;
   private final SlotReader reader;
   private final UnansweredLosses unanswered;
-  private final Executor slowWork;
+  private final Uptimes uptimes;
+ private final Executor slowWork;
   private final AbandonedCommits abandoned;
   private @Nullable TransferId firstSeen;
 
@@ -118,9 +121,9 @@ public final class LossExaminer {
     this.keeper = keeper;
     this.slots = slots;
     reader = new SlotReader(loop, store, auditors, slots);
-    unanswered =
-        new UnansweredLosses(
-            new CopySource(store, auditors, ledger, audit, keeper, slots, slowWork));
+    CopySource source = new CopySource(store, auditors, ledger, audit, keeper, slots, slowWork);
+    unanswered = new UnansweredLosses(source);
+    uptimes = new Uptimes(source);
   }
 
   /** Whether some member's slots have been held against the log. */
@@ -393,7 +396,8 @@ public final class LossExaminer {
                               ? reader.withSetbacks(
                                   views, found.get().first(), keeper.facts().part(Shown.NONE))
                               : CompletableFuture.completedFuture(views))
-                  .thenCompose(
+ .thenCompose(views -> withALoneKeeper(found.get(), views))
+ .thenCompose(
                       views ->
                           (due.known().logClosed()
                                   ? reader.hasYetToReachAMember(found.get().first(), looks, views)
@@ -416,6 +420,30 @@ public final class LossExaminer {
     return count
         .first(looks, keeper.facts().loss())
         .thenCompose(found -> count.withStart(found, abandoned));
+  }
+
+  /**
+   * A member that alone has an unverified transfer may have been deposed with it. It may also have
+   * gone back, and have taken it afterwards, unless its tokens rule that out.
+   */
+  private CompletableFuture<List<Slot>> withALoneKeeper(Found found, List<Slot> views) {
+    List<Slot> keepers =
+        views.stream()
+            .filter(slot -> layout.members().contains(slot.copy()) && holds(slot, found.first()))
+            .toList();
+    Progress verified = audit.progress();
+    if (keepers.size() != 1 || (found.position() > 0 && found.position() <= verified.position())) {
+      return CompletableFuture.completedFuture(views);
+    }
+    return uptimes
+        .keptItsTail(keepers.get(0).copy(), verified.heartbeat())
+        .thenApply(
+            kept -> views.stream().map(slot -> !kept && keepers.contains(slot) ? slot.perhapsTakenAlone() : slot).toList());
+  }
+
+  private boolean holds(Slot slot, Transfer transfer) {
+    long key = Streams.slotKey(transfer.stream(), transfer.sequence(), slots);
+    return Receipt.reached(Text.receipt(key, slot.value())) > transfer.sequence();
   }
 
   private static boolean mayFollow(Found found, LossExhibit.Fork fork) {
@@ -517,9 +545,7 @@ public final class LossExaminer {
       LossExhibit.@Nullable Fork fork,
       Instant since) {
     Transfer first = found.first();
-    long key = Streams.slotKey(first.stream(), first.sequence(), slots);
-    Predicate<Slot> holds =
-        slot -> Receipt.reached(Text.receipt(key, slot.value())) > first.sequence();
+    Predicate<Slot> holds = slot -> holds(slot, first);
     List<Slot> members =
         views.stream()
             .filter(slot -> slot.current() && layout.members().contains(slot.copy()))

@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.loss;
 
+import io.ledgerwatch.api.CopyState;
+
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
@@ -63,13 +65,7 @@ final class Uptimes {
         .ofEachWriter(source::state)
         .thenApplyAsync(
             states -> {
-              Map<String, Long> seen = source.keeper().facts().part(Shown.NONE).lives();
-              Predicate<String> keptItsTail =
-                  member ->
-                      Optional.ofNullable(states.get(member))
-                          .map(state -> seen.get(tailKey(member, state.tail())))
-                          .filter(ordinal -> ordinal <= since.ordinal())
-                          .isPresent();
+              Predicate<String> keptItsTail = member -> keptItsTail(member, Optional.ofNullable(states.get(member)), since);
               boolean tells = states.containsKey(copy) && !states.get(copy).tail().isEmpty();
               return tells
                   && source.writers().stream()
@@ -78,6 +74,19 @@ final class Uptimes {
                       .equals(List.of(copy));
             },
             source.audit().scope());
+  }
+
+  /** Whether a member's tokens show that it has lost no commit since a heartbeat. */
+  CompletableFuture<Boolean> keptItsTail(String member, Heartbeat since) {
+    return source.state(member).thenApplyAsync(state -> keptItsTail(member, state, since), source.audit().scope());
+  }
+
+  private boolean keptItsTail(String member, Optional<CopyState> state, Heartbeat since) {
+    Map<String, Long> seen = source.keeper().facts().part(Shown.NONE).lives();
+    return state
+        .map(now -> seen.get(tailKey(member, now.tail())))
+        .filter(ordinal -> ordinal <= since.ordinal())
+        .isPresent();
   }
 
   private static String tailKey(String member, String tail) {

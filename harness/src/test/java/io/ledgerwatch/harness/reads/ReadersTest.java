@@ -782,9 +782,7 @@ class ReadersTest {
   void aBacklogAfterTheLoadIsReadBackSoThatABriefWrongReadInItIsMet(boolean timestamps) {
     sharded = false;
     start(1, CopyKind.MEMBER, timestamps);
-    run(Specs.LOAD.toMillis());
-    world.node("load").kill();
-    underLoad = false;
+    run(Specs.LOAD.toMillis()); underLoad = false;
     run(500);
 
     transfer(100_000);

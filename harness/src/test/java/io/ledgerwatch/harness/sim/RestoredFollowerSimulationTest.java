@@ -82,9 +82,6 @@ class RestoredFollowerSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "the bounds begin where the follower was last verified, though it went further back",
-      failsWith = "wrong commit; the first lost transfer(?s:.*)follower: commit null")
   void theBoundsHoldTheFirstLostTransferIfNeitherSlotsNorHistoryShowIt() {
     Schedules.requireAllHold(
         1,

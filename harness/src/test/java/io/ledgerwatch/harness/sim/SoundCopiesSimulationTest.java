@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.sim;
 
+import java.util.stream.LongStream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CopyState;
@@ -90,19 +92,9 @@ class SoundCopiesSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "where tokens do not tell which side went back, the order of transfers decides",
-      failsWith = "not one entry on replica-2(?s:.*)lost-history-\\d+-primary-replica-1")
-  void norIfTheStoreHasNoTokensToShowWhoRestarted() {
+  void withNoTokensToShowWhoRestartedALossSaysThatEitherSideMayBeAtFault() {
     Schedules.requireStillHold(
-        seed -> {
-          MemberRollbackSchedule run =
-              new MemberRollbackSchedule(seed, Sequel.DIVERGES_AND_ANSWERS);
-          run.cluster.telling = state -> CopyState.UNKNOWN;
-          return run.withATransferOvertaken();
-        },
-        5,
-        35);
+        seed -> new MemberRollbackSchedule(seed, Sequel.DIVERGES_AND_ANSWERS).withoutTokens().withATransferOvertaken(), 1, 5, 18, 24, 35);
   }
 
   /** Its window has no heartbeat to end it, and so takes in some of their later transfers. */

@@ -9,11 +9,8 @@ import org.junit.jupiter.api.Test;
 class TrickleTest {
   /** While one shard is down, most tries hang, and only the rest can show that others commit. */
   @Test
-  @KnownIssue(
-      value = "a worker node tries half as often once eight of its tries hang",
-      failsWith = "tries in three seconds")
   void triesThatHangOnOneShardDoNotSlowTheNextTries() {
-    Trickle trickle = new Trickle(1, 0);
+    Trickle trickle = new Trickle(1, true, 0);
     long hanging = Duration.ofMinutes(1).toNanos();
     int ticks = (int) Duration.ofSeconds(3).dividedBy(Workers.TICK);
     int open = 0;

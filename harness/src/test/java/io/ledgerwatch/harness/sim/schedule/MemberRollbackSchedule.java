@@ -1,5 +1,7 @@
 package io.ledgerwatch.harness.sim.schedule;
 
+import io.ledgerwatch.api.CopyState;
+
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Finding;
@@ -30,7 +32,8 @@ public final class MemberRollbackSchedule extends RunSchedule {
   private final Sequel sequel;
   private final Outcast outcast = new Outcast(cluster, MEMBER);
   private long backup;
-  private boolean unseen;
+  private boolean tokens = true;
+ private boolean unseen;
   private boolean deposes;
   private boolean overtaken;
   private List<Commit> lost = List.of();
@@ -56,8 +59,14 @@ public final class MemberRollbackSchedule extends RunSchedule {
     return this;
   }
 
-  @Override
-  public Store connect(SimNode node) {
+  /** Nothing then tells who took the writes that only the member has, so either side may have. */
+  public MemberRollbackSchedule withoutTokens() {
+    cluster.telling = state -> CopyState.UNKNOWN;
+    tokens = false;
+    return this;
+  }
+
+  @Override public Store connect(SimNode node) {
     return outcast.connect(node, super.connect(node));
   }
 
@@ -109,6 +118,10 @@ public final class MemberRollbackSchedule extends RunSchedule {
             .noneMatch(one -> one.isTransfer() && isRemembered(one));
   }
 
+  private static boolean isOnEitherSide(Finding entry) {
+    return entry.summary().contains("or " + MEMBER + " went back");
+  }
+
   private boolean isVerified(Commit commit) {
     return states().stream()
         .allMatch(state -> state.verifiedThrough().getOrDefault(MEMBER, 0L) >= commit.version());
@@ -129,12 +142,18 @@ public final class MemberRollbackSchedule extends RunSchedule {
     if (lost.isEmpty() || (!wentOn && report.findings().isEmpty())) {
       return;
     }
-    require(
-        report.findings().size() == 1 && report.findings().get(0).copies().equals(List.of(MEMBER)),
+    List<Finding> blaming = report.findings().stream().filter(one -> tokens || !isOnEitherSide(one)).toList();
+    if (blaming.size() < report.findings().size()) {
+      world.mark("either side");
+      if (blaming.isEmpty()) {
+        return;
+      }
+    }
+    require(blaming.size() == 1 && blaming.get(0).copies().equals(List.of(MEMBER)),
         Invariant.RIGHT_FINDING,
         "not one entry on " + MEMBER,
         report);
-    Finding entry = report.findings().get(0);
+    Finding entry = blaming.get(0);
     long first = lost.get(0).version();
     Long named = entry.firstBadCommit();
     world.mark(
