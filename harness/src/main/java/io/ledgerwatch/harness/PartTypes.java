@@ -1,9 +1,8 @@
 package io.ledgerwatch.harness;
 
-import io.ledgerwatch.harness.check.KeptPast;
-
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import io.ledgerwatch.harness.auditor.FollowerMarks;
+import io.ledgerwatch.harness.check.KeptPast;
 import io.ledgerwatch.harness.check.LastBalances;
 import io.ledgerwatch.harness.check.PassedWindows;
 import io.ledgerwatch.harness.check.WindowEnds;
@@ -68,7 +67,7 @@ public final class PartTypes extends SimpleModule {
     @JsonSubTypes.Type(value = FaultRecords.class, name = "deeds"),
     @JsonSubTypes.Type(value = WindowEnds.class, name = "window-ends"),
     @JsonSubTypes.Type(value = PassedWindows.class, name = "passed-windows"),
-@JsonSubTypes.Type(value = KeptPast.class, name = "kept-past"),
+    @JsonSubTypes.Type(value = KeptPast.class, name = "kept-past"),
   })
   public interface Names {}
 

@@ -128,10 +128,23 @@ public sealed interface Exhibit
    * @param wentBack whether the copy has the transfer, and lacks a heartbeat that it had shown
    * @param mayHaveTakenItAlone whether it is the only member that has the transfer, and its tokens
    *     allow that it went back just before
-   */ record Slot(String copy, boolean current, @Nullable String value, boolean wentBack, boolean mayHaveTakenItAlone) { public Slot(String copy, boolean current, @Nullable String value) { this(copy, current, value, false); }
+   */
+  record Slot(
+      String copy,
+      boolean current,
+      @Nullable String value,
+      boolean wentBack,
+      boolean mayHaveTakenItAlone) {
+    public Slot(String copy, boolean current, @Nullable String value) {
+      this(copy, current, value, false);
+    }
 
-    public Slot(String copy, boolean current, @Nullable String value, boolean wentBack) { this(copy, current, value, wentBack, false); }
+    public Slot(String copy, boolean current, @Nullable String value, boolean wentBack) {
+      this(copy, current, value, wentBack, false);
+    }
 
-    public Slot perhapsTakenAlone() { return new Slot(copy, current, value, wentBack, true); }
+    public Slot perhapsTakenAlone() {
+      return new Slot(copy, current, value, wentBack, true);
+    }
   }
 }

@@ -1,13 +1,11 @@
 package io.ledgerwatch.audit.exhibit;
 
-import java.util.stream.Collectors;
-
-import java.util.Set;
-
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +24,10 @@ public record PlacementExhibit(
 
   /** The copies whose history has the transfer. */
   public Set<String> shownBy() {
-    return copies.stream().filter(shown -> !shown.receipts().isEmpty()).map(Shown::copy).collect(Collectors.toSet());
+    return copies.stream()
+        .filter(shown -> !shown.receipts().isEmpty())
+        .map(Shown::copy)
+        .collect(Collectors.toSet());
   }
 
   @Override

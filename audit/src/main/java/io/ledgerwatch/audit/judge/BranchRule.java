@@ -51,7 +51,10 @@ public final class BranchRule {
     boolean named = branch.own() != 0;
     // A member that went back can lack a commit from before the last heartbeat that it shares.
     Transfer lacking = branch.lacking();
-    long kept = lacking == null || lacking.version() == 0 ? branch.after() : Math.min(branch.after(), lacking.version() - 1);
+    long kept =
+        lacking == null || lacking.version() == 0
+            ? branch.after()
+            : Math.min(branch.after(), lacking.version() - 1);
     boolean outvoted = isOutvoted(branch);
     List<String> answered = branch.sides().stream().map(BranchExhibit.Side::copy).toList();
     return List.of(

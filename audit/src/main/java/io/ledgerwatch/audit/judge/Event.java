@@ -68,7 +68,7 @@ record Event(
     SlotEffects.apply(judge.setting(), all);
     LossRule.apply(all);
     MemberRollbackRule.apply(all);
- 
+
     SurvivorRule.apply(all);
     Precedence.apply(all);
     List<Anomaly> causes = all.stream().map(Map.Entry::getKey).toList();

@@ -1,9 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import java.util.stream.Collectors;
-
-import java.util.Set;
-
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
@@ -20,7 +16,9 @@ import io.ledgerwatch.audit.exhibit.LossExhibit;
 import io.ledgerwatch.audit.exhibit.PlacementExhibit;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +67,9 @@ final class LossRule {
           "The first lost transfer is still on %s.".formatted(Explanation.names(keeping)));
     }
     for (String alone : copies(loss.slots(), Slot::mayHaveTakenItAlone)) {
-      remark.append(" Either side may be at fault: the others lost it, as in a failover, or %s went back and then took it alone.".formatted(alone));
+      remark.append(
+          " Either side may be at fault: the others lost it, as in a failover, or %s went back and then took it alone."
+              .formatted(alone));
     }
     List<String> lessFar = loss.wentBackLessFar();
     if (!lessFar.isEmpty()) {
@@ -143,12 +143,23 @@ final class LossRule {
 
   /**
    * One transfer that no slot has may never have been applied. If the history of a copy that now
-   * lacks it has shown it, that copy went back. And what a member may have taken alone is not also missing on the others. */ static void apply(List<Map.Entry<Anomaly, Filing>> all) { List<Exhibit> exhibits = all.stream().map(entry -> entry.getValue().exhibit()).toList();
-    Set<String> alone = exhibits.stream()
-            .flatMap(one -> one instanceof LossExhibit loss ? copies(loss.slots(), Slot::mayHaveTakenItAlone).stream() : Stream.empty())
+   * lacks it has shown it, that copy went back. And what a member may have taken alone is not also
+   * missing on the others.
+   */
+  static void apply(List<Map.Entry<Anomaly, Filing>> all) {
+    List<Exhibit> exhibits = all.stream().map(entry -> entry.getValue().exhibit()).toList();
+    Set<String> alone =
+        exhibits.stream()
+            .flatMap(
+                one ->
+                    one instanceof LossExhibit loss
+                        ? copies(loss.slots(), Slot::mayHaveTakenItAlone).stream()
+                        : Stream.empty())
             .collect(Collectors.toSet());
     all.removeIf(
-        entry -> !alone.isEmpty() && entry.getKey().kind() == Kind.MISSING_COMMIT
+        entry ->
+            !alone.isEmpty()
+                && entry.getKey().kind() == Kind.MISSING_COMMIT
                 && entry.getValue().exhibit() instanceof PlacementExhibit placement
                 && placement.shownBy().equals(alone));
     all.replaceAll(

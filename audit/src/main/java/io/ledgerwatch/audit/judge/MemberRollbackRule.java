@@ -13,7 +13,6 @@ import io.ledgerwatch.audit.exhibit.PlacementExhibit;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**

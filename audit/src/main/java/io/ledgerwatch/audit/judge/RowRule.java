@@ -124,8 +124,18 @@ final class RowRule {
       // In a gap the copy may have been restored from a backup, and have lost verified commits.
       boolean mayBeRestored = right.source() == Source.ACROSS_A_GAP;
       long after = mayBeRestored ? 0 : (borrowed ? all.get(0) : right).position();
-      String remark = mayBeRestored ? "It was last seen right at version %d. Its history has a gap after that, in which it may have gone back further, as after a restore from a backup.".formatted(right.position()) : "";
-      return Anomaly.between(Kind.DAMAGED_ROW, row.copy(), after, wrong.position(), accounts(row, right.value(), wrong), remark);
+      String remark =
+          mayBeRestored
+              ? "It was last seen right at version %d. Its history has a gap after that, in which it may have gone back further, as after a restore from a backup."
+                  .formatted(right.position())
+              : "";
+      return Anomaly.between(
+          Kind.DAMAGED_ROW,
+          row.copy(),
+          after,
+          wrong.position(),
+          accounts(row, right.value(), wrong),
+          remark);
     }
     List<String> copies = List.of(row.copy());
     return Anomaly.at(

@@ -112,7 +112,11 @@ public record BranchSearch(
     List<Unverified.Logged> stranded = stranded(copy);
     Optional<Unverified.Logged> first = stranded.stream().min(Comparator.comparingLong(position));
     List<Unverified.Logged> lacked = lackedBy(copy);
-    Optional<Unverified.Logged> lacking = lacked.stream().findFirst();
+    Optional<Unverified.Logged> lacking =
+        lacked.stream()
+            .min(
+                Comparator.comparingLong(
+                    one -> one.position() > 0 ? one.position() : Long.MAX_VALUE));
     Optional<Map.Entry<Long, Heartbeat>> beat = ownHeartbeat(copy);
     // While heartbeats stand still, a member goes on applying the others' markers and transfers.
     long shared = agreed().mapToLong(one -> positions.getOrDefault(one.id(), 0L)).max().orElse(0);

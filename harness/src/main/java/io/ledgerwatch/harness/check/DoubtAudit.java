@@ -1,15 +1,12 @@
 package io.ledgerwatch.harness.check;
 
-import io.ledgerwatch.audit.capture.Layout;
-
-import java.util.Optional;
-
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.harness.Futures;
@@ -28,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -182,7 +180,9 @@ final class DoubtAudit {
   }
 
   private boolean inherits() {
-    return kept.containsKey(first.ordinal()) && !inherited.equals(KeptPast.NONE) && inherited.window() < first.ordinal();
+    return kept.containsKey(first.ordinal())
+        && !inherited.equals(KeptPast.NONE)
+        && inherited.window() < first.ordinal();
   }
 
   /** {@code checked} gives the window through which a copy's history has passed every check. */
@@ -361,7 +361,8 @@ final class DoubtAudit {
     List<Piece> pieces = new ArrayList<>();
     long start = inherited.positions().getOrDefault(copy, Long.MAX_VALUE);
     if (inherits() && after < first.ordinal() && start < first.own(copy)) {
-      pieces.addAll(auditors.layout().split(Piece.history(copy, KeyRange.ALL, start, first.own(copy))));
+      pieces.addAll(
+          auditors.layout().split(Piece.history(copy, KeyRange.ALL, start, first.own(copy))));
     }
     for (Window window : kept.subMap(after, false, through, true).values()) {
       TalliedRead read = window.histories.get(copy);

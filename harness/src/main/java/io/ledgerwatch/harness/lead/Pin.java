@@ -1,14 +1,12 @@
 package io.ledgerwatch.harness.lead;
 
-import io.ledgerwatch.harness.facts.Facts;
-
-import io.ledgerwatch.harness.check.KeptPast;
-
 import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.harness.check.KeptPast;
 import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
@@ -95,7 +93,11 @@ public final class Pin {
         past -> {
           KeptPast kept = used > ROOMY ? new KeptPast(oldest.window(), positions) : past;
           keeper.learn(Facts.of(kept));
-          keeper.facts().part(KeptPast.NONE).positions().forEach((copy, at) -> positions.merge(copy, at, Math::min));
+          keeper
+              .facts()
+              .part(KeptPast.NONE)
+              .positions()
+              .forEach((copy, at) -> positions.merge(copy, at, Math::min));
         });
     renewing = true;
     loop.when(

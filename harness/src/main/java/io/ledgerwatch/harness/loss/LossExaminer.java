@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.loss;
 
-import io.ledgerwatch.harness.facts.Progress;
-
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Store;
@@ -26,6 +24,7 @@ import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.Windows;
 import io.ledgerwatch.harness.facts.Chain;
 import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Shown;
 import io.ledgerwatch.harness.loss.LossCount.Found;
 import io.ledgerwatch.harness.search.SlotReader;
@@ -88,7 +87,7 @@ public final class LossExaminer {
   private final SlotReader reader;
   private final UnansweredLosses unanswered;
   private final Uptimes uptimes;
- private final Executor slowWork;
+  private final Executor slowWork;
   private final AbandonedCommits abandoned;
   private @Nullable TransferId firstSeen;
 
@@ -396,8 +395,8 @@ public final class LossExaminer {
                               ? reader.withSetbacks(
                                   views, found.get().first(), keeper.facts().part(Shown.NONE))
                               : CompletableFuture.completedFuture(views))
- .thenCompose(views -> withALoneKeeper(found.get(), views))
- .thenCompose(
+                  .thenCompose(views -> withALoneKeeper(found.get(), views))
+                  .thenCompose(
                       views ->
                           (due.known().logClosed()
                                   ? reader.hasYetToReachAMember(found.get().first(), looks, views)
@@ -438,7 +437,10 @@ public final class LossExaminer {
     return uptimes
         .keptItsTail(keepers.get(0).copy(), verified.heartbeat())
         .thenApply(
-            kept -> views.stream().map(slot -> !kept && keepers.contains(slot) ? slot.perhapsTakenAlone() : slot).toList());
+            kept ->
+                views.stream()
+                    .map(slot -> !kept && keepers.contains(slot) ? slot.perhapsTakenAlone() : slot)
+                    .toList());
   }
 
   private boolean holds(Slot slot, Transfer transfer) {

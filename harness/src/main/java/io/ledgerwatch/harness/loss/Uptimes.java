@@ -1,7 +1,6 @@
 package io.ledgerwatch.harness.loss;
 
 import io.ledgerwatch.api.CopyState;
-
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
@@ -65,7 +64,8 @@ final class Uptimes {
         .ofEachWriter(source::state)
         .thenApplyAsync(
             states -> {
-              Predicate<String> keptItsTail = member -> keptItsTail(member, Optional.ofNullable(states.get(member)), since);
+              Predicate<String> keptItsTail =
+                  member -> keptItsTail(member, Optional.ofNullable(states.get(member)), since);
               boolean tells = states.containsKey(copy) && !states.get(copy).tail().isEmpty();
               return tells
                   && source.writers().stream()
@@ -78,7 +78,9 @@ final class Uptimes {
 
   /** Whether a member's tokens show that it has lost no commit since a heartbeat. */
   CompletableFuture<Boolean> keptItsTail(String member, Heartbeat since) {
-    return source.state(member).thenApplyAsync(state -> keptItsTail(member, state, since), source.audit().scope());
+    return source
+        .state(member)
+        .thenApplyAsync(state -> keptItsTail(member, state, since), source.audit().scope());
   }
 
   private boolean keptItsTail(String member, Optional<CopyState> state, Heartbeat since) {

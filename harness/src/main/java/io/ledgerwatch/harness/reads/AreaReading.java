@@ -44,7 +44,8 @@ public record AreaReading(
     long missedSteps,
     long keptUpMillis,
     long withdrawnMillis,
-    Refills.@Nullable Place filled, long backlogs) {
+    Refills.@Nullable Place filled,
+    long backlogs) {
   static final long ABANDONED = Long.MAX_VALUE;
 
   private static final int MAX_STRETCHES = 6;
@@ -125,7 +126,8 @@ public record AreaReading(
         Math.max(missedSteps, other.missedSteps),
         Math.max(keptUpMillis, other.keptUpMillis),
         Math.max(withdrawnMillis, other.withdrawnMillis),
-        Refills.Place.later(filled, other.filled), Math.max(backlogs, other.backlogs));
+        Refills.Place.later(filled, other.filled),
+        Math.max(backlogs, other.backlogs));
   }
 
   /** The time under load whose commits were read back in time, as far as is known now. */

@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.reads;
 
-import java.time.Duration;
-
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
@@ -9,6 +7,7 @@ import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -64,8 +63,8 @@ final class HistoryReader implements Reader {
   private final Deque<Step> lastSteps = new ArrayDeque<>();
   private final OwedList owedList;
   private final Supplier<Reader> plainReader;
- private final Backlog backlog = new Backlog();
- private final Duration load;
+  private final Backlog backlog = new Backlog();
+  private final Duration load;
 
   /**
    * How far it may be behind before the load waits: half a brief fault, as word to the workers
@@ -78,9 +77,8 @@ final class HistoryReader implements Reader {
   private long callNanos;
   private long steppedAt;
 
- /** When the newest position was last asked for in a step that reached it. */
- private long caughtUpAt;
-
+  /** When the newest position was last asked for in a step that reached it. */
+  private long caughtUpAt;
 
   private long steps;
   private boolean stepping;
@@ -215,14 +213,16 @@ final class HistoryReader implements Reader {
       skipTo(newest);
     } else if (late && anotherAt > position) {
       skipTo(Math.min(anotherAt, newest));
-    } else if (late && (listFailed || slices.changesIn(lag) > slices.mostChanges()) && !sweeps.mayHaveEnded(load)) {
+    } else if (late
+        && (listFailed || slices.changesIn(lag) > slices.mostChanges())
+        && !sweeps.mayHaveEnded(load)) {
       // The load waits for readers, so the copy was away. Its backlog would keep this reader from
       // the new commits, and the audit reads it.
       passOverTo(newest);
     }
     long after = position;
- long through = backlog.end(after, newest);
- long step = steps++;
+    long through = backlog.end(after, newest);
+    long step = steps++;
     int count = slices.count();
     int most = slices.mostChanges();
     long startedAt = steppedAt;
@@ -232,14 +232,18 @@ final class HistoryReader implements Reader {
     loop.when(
         Futures.all(
             area.partitions().stream()
-                .map(range -> copy.changes(slices.of(range, count, step), after, through, most)).toList()),
+                .map(range -> copy.changes(slices.of(range, count, step), after, through, most))
+                .toList()),
         (listed, failure) -> {
           stepping = false;
           listFailed = failure != null;
           if (after < newest) {
             owedList.ended(listFailed);
           }
-          if (failure == null && longest(listed) >= most && sweeps.mayHaveEnded(load) && backlog.narrow(after, through)) {
+          if (failure == null
+              && longest(listed) >= most
+              && sweeps.mayHaveEnded(load)
+              && backlog.narrow(after, through)) {
             sweeps.owesABacklog(true);
             step();
           } else if (failure == null) {
@@ -259,7 +263,12 @@ final class HistoryReader implements Reader {
             fail();
             if (CopyCalls.isCollected(failure)) {
               // The audit has its own rules for lost history, which more load must not water down.
-              readBacks.passOver(); sweeps.skipped(); skipTo(newest); } } });
+              readBacks.passOver();
+              sweeps.skipped();
+              skipTo(newest);
+            }
+          }
+        });
   }
 
   private void measure(List<List<Changes>> listed, int count, long startedAt) {
@@ -306,7 +315,13 @@ final class HistoryReader implements Reader {
 
   /** Says whether all the rows that were listed are read back. */
   private boolean take(
-      List<List<Changes>> listed, int count, int most, long after, long through, boolean toTheNewest) { if (size(listed) > 1) {
+      List<List<Changes>> listed,
+      int count,
+      int most,
+      long after,
+      long through,
+      boolean toTheNewest) {
+    if (size(listed) > 1) {
       long now = loop.nanoTime();
       lastSteps.removeIf(step -> now - step.at() > READ_AGAIN_NANOS);
       lastSteps.add(new Step(after, now));
@@ -318,7 +333,8 @@ final class HistoryReader implements Reader {
     if (!readAll) {
       passOverABacklog(after, through);
     }
-    Consumer<Boolean> readBack = readBacks.add(caughtUpAt, after < through, toTheNewest, partitions.size());
+    Consumer<Boolean> readBack =
+        readBacks.add(caughtUpAt, after < through, toTheNewest, partitions.size());
     for (int i = 0; i < partitions.size(); i++) {
       PartitionReader partition = partitions.get(i);
       KeyRange range = area.partitions().get(i);
@@ -339,7 +355,9 @@ final class HistoryReader implements Reader {
 
   /** The heartbeats in a backlog tell for how long the load ran to make it. */
   private void passOverABacklog(long after, long through) {
-    sweeps.late(); sweeps.skipped(); LongConsumer lasted = sweeps.passedOverABacklog();
+    sweeps.late();
+    sweeps.skipped();
+    LongConsumer lasted = sweeps.passedOverABacklog();
     loop.when(
         copy.heartbeatsBetween(after, through),
         (heartbeats, failure) ->
@@ -348,7 +366,9 @@ final class HistoryReader implements Reader {
 
   /** Skips commits that no reader is known to have read, so the load owes their time again. */
   private void passOverTo(long newest) {
-    sweeps.withdraw(); sweeps.skipped(); readBacks.passOver();
+    sweeps.withdraw();
+    sweeps.skipped();
+    readBacks.passOver();
     skipTo(newest);
   }
 

@@ -11,14 +11,17 @@ import java.util.function.Consumer;
 final class ReadBacks {
   private static final class Step {
     final long askedAt;
-    final boolean hasCommits; final boolean toTheNewest;
+    final boolean hasCommits;
+    final boolean toTheNewest;
     int unanswered;
 
- /** As counted when the step was listed. It cannot end a backlog that was met later. */ long backlogs;
+    /** As counted when the step was listed. It cannot end a backlog that was met later. */
+    long backlogs;
 
     boolean whole = true;
 
-    Step(long askedAt, boolean hasCommits, boolean toTheNewest, int partitions) { this.toTheNewest = toTheNewest;
+    Step(long askedAt, boolean hasCommits, boolean toTheNewest, int partitions) {
+      this.toTheNewest = toTheNewest;
       this.askedAt = askedAt;
       this.hasCommits = hasCommits;
       unanswered = partitions;
@@ -38,10 +41,14 @@ final class ReadBacks {
   /**
    * Adds a step. The result must be told once for each partition whether its rows were read back.
    *
-   * @param askedAt when the reader asked for the position at which the step ends, or at which an earlier one ended if this one is part of a backlog
+   * @param askedAt when the reader asked for the position at which the step ends, or at which an
+   *     earlier one ended if this one is part of a backlog
    * @param toTheNewest false for a part of a backlog but the last
-   */ Consumer<Boolean> add(long askedAt, boolean hasCommits, boolean toTheNewest, int partitions) { Step step = new Step(askedAt, hasCommits, toTheNewest, partitions);
-    step.backlogs = sweeps.known().backlogs(); steps.add(step);
+   */
+  Consumer<Boolean> add(long askedAt, boolean hasCommits, boolean toTheNewest, int partitions) {
+    Step step = new Step(askedAt, hasCommits, toTheNewest, partitions);
+    step.backlogs = sweeps.known().backlogs();
+    steps.add(step);
     return given -> {
       step.unanswered--;
       step.whole &= given;
@@ -67,7 +74,10 @@ final class ReadBacks {
       sweeps.confirm(step.askedAt);
     }
     if (!passedOver) {
-      sweeps.covered(step.askedAt); }
- if (step.toTheNewest && step.backlogs == sweeps.known().backlogs()) { sweeps.owesABacklog(false); }
+      sweeps.covered(step.askedAt);
+    }
+    if (step.toTheNewest && step.backlogs == sweeps.known().backlogs()) {
+      sweeps.owesABacklog(false);
+    }
   }
 }

@@ -63,7 +63,8 @@ public record Reading(List<AreaReading> areas, long judged, long owedMillis)
   }
 
   /**
-   * The rest of the {@link #shortfall} is judged once, by the leader that ends the load. No time can be made up after that, so readers then owe the commits of a backlog themselves.
+   * The rest of the {@link #shortfall} is judged once, by the leader that ends the load. No time
+   * can be made up after that, so readers then owe the commits of a backlog themselves.
    */
   @Override
   public List<Reason> doubts(Setting setting, Facts facts) {
@@ -80,7 +81,12 @@ public record Reading(List<AreaReading> areas, long judged, long owedMillis)
                 .filter(AreaReading::owesABacklog)
                 .map(AreaReading::copy)
                 .distinct()
-                .map(copy -> new Reason(ReasonCode.TOO_LITTLE_READING, "%s showed a backlog of commits as the load ended, which has not been read back.".formatted(copy))))
+                .map(
+                    copy ->
+                        new Reason(
+                            ReasonCode.TOO_LITTLE_READING,
+                            "%s showed a backlog of commits as the load ended, which has not been read back."
+                                .formatted(copy))))
         .toList();
   }
 

@@ -116,11 +116,9 @@ final class StaleLegs {
     }
   }
 
-  
   private boolean takesASample() {
-    if (copy.readsThePast()
-        
-        || loop.nanoTime() - sampleDueAt < 0) {
+    if (copy.readsThePast() || loop.nanoTime() - sampleDueAt < 0) {
+
       return false;
     }
     sampleDueAt = loop.nanoTime() + ownGapNanos;

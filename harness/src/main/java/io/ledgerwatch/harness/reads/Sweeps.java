@@ -1,8 +1,7 @@
 package io.ledgerwatch.harness.reads;
 
-import java.time.Duration;
-
 import java.time.Clock;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +25,9 @@ final class Sweeps {
     LOADED_MILLIS,
     MISSED_STEPS,
     KEPT_UP_MILLIS,
-    WITHDRAWN_MILLIS, BACKLOGS }
+    WITHDRAWN_MILLIS,
+    BACKLOGS
+  }
 
   private final String origin;
   private final Clock clock;
@@ -268,7 +269,8 @@ final class Sweeps {
             known.missedSteps() + more.getOrDefault(Count.MISSED_STEPS, 0L),
             known.keptUpMillis() + more.getOrDefault(Count.KEPT_UP_MILLIS, 0L),
             known.withdrawnMillis() + more.getOrDefault(Count.WITHDRAWN_MILLIS, 0L),
-            null, known.backlogs() + more.getOrDefault(Count.BACKLOGS, 0L)));
+            null,
+            known.backlogs() + more.getOrDefault(Count.BACKLOGS, 0L)));
   }
 
   /** A sweep counts for the time since the last one, but for no more than a brief fault lasts. */

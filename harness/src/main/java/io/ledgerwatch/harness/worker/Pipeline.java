@@ -67,7 +67,8 @@ final class Pipeline {
     this.slots = slots;
     this.reads = reads;
     this.health = health;
-    this.trickle = new Trickle(spec.workerNodes().size(), store.shards().isPresent(), loop.nanoTime());
+    this.trickle =
+        new Trickle(spec.workerNodes().size(), store.shards().isPresent(), loop.nanoTime());
     this.unknowns = new UnknownOutcomes(loop, new Fencer(spec, store, loop), slots, pacer, health);
     this.tickedAt = loop.nanoTime();
     this.workload = new Workload(spec.bank());

@@ -40,7 +40,8 @@ final class Trickle {
   private long usualNanos = Load.LEASE.toNanos();
   private long ticks;
 
-  Trickle(int workerNodes, boolean sharded, long now) { this.sharded = sharded;
+  Trickle(int workerNodes, boolean sharded, long now) {
+    this.sharded = sharded;
     ticksATry = 1 + (workerNodes - 1) / NODES_A_TICK;
     committedAt = now;
   }
@@ -70,7 +71,15 @@ final class Trickle {
     return flows && ticks++ % ticksATry == 0;
   }
 
-  /** Whether the one that is due may join so many that have no outcome yet. Tries that hang end when their store is back. But those that hang on one shard say nothing of the others, so on shards the pace stays. */ boolean hasRoom(long open) { return sharded ? open < MOST_OPEN_ON_SHARDS : open < FEW_OPEN || (open < MOST_OPEN && ticks / ticksATry % 2 == 0);
+  /**
+   * Whether the one that is due may join so many that have no outcome yet. Tries that hang end when
+   * their store is back. But those that hang on one shard say nothing of the others, so on shards
+   * the pace stays.
+   */
+  boolean hasRoom(long open) {
+    return sharded
+        ? open < MOST_OPEN_ON_SHARDS
+        : open < FEW_OPEN || (open < MOST_OPEN && ticks / ticksATry % 2 == 0);
   }
 
   /** Takes a round that had a commit, and that went to the store at that moment. */

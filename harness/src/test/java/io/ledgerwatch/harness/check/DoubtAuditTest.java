@@ -1,7 +1,5 @@
 package io.ledgerwatch.harness.check;
 
-import java.util.Map;
-
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,6 +34,7 @@ import io.ledgerwatch.testing.KnownIssue;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -180,9 +179,9 @@ class DoubtAuditTest {
         .thenReturn(completedFuture(new Capture(List.of(), List.of(earlier))));
     Window start = new Window(new Heartbeat(1, 1, 1), 0, 1, true);
     start.positions.put("a", 2L);
- when(layout.split(any())).then(call -> List.of(call.<Piece>getArgument(0)));
- keeper.learn(Facts.of(inherited));
- Window end = new Window(new Heartbeat(2, 2, 2), 0, 2, true);
+    when(layout.split(any())).then(call -> List.of(call.<Piece>getArgument(0)));
+    keeper.learn(Facts.of(inherited));
+    Window end = new Window(new Heartbeat(2, 2, 2), 0, 2, true);
     end.histories.put(
         "a", new TalliedRead(List.of(Piece.history("a", KeyRange.ALL, 2, 9)), PieceTally.ZERO));
     Windows windows = mock(Windows.class);

@@ -782,7 +782,8 @@ class ReadersTest {
   void aBacklogAfterTheLoadIsReadBackSoThatABriefWrongReadInItIsMet(boolean timestamps) {
     sharded = false;
     start(1, CopyKind.MEMBER, timestamps);
-    run(Specs.LOAD.toMillis()); underLoad = false;
+    run(Specs.LOAD.toMillis());
+    underLoad = false;
     run(500);
 
     transfer(100_000);
@@ -799,7 +800,8 @@ class ReadersTest {
     assertThat(isEnoughFor(Specs.LOAD.toMillis())).isTrue();
   }
 
-  @Test void theHeartbeatsInABacklogTellItsLengthIfTheCopyNeverStoodStill() {
+  @Test
+  void theHeartbeatsInABacklogTellItsLengthIfTheCopyNeverStoodStill() {
     sharded = false;
     start(1, CopyKind.MEMBER, false);
     store.commit(Map.of(Heartbeat.KEY, new Heartbeat(1, 1, 1).bytes()));

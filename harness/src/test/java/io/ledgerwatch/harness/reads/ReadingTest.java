@@ -7,7 +7,6 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.RunClock;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -41,7 +40,8 @@ class ReadingTest {
                   0,
                   0,
                   0,
-                  null, 0));
+                  null,
+                  0));
     }
     return area;
   }
@@ -92,7 +92,8 @@ class ReadingTest {
   @Test
   void theTimeBeforeTheFirstSweepAndAfterTheLastCounts() {
     assertThat(swept("a", 0, 900, 940).longestUnreadMillis(200)).isEqualTo(700);
-    AreaReading asking = new AreaReading("a", List.of(), 0, 3000, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, 0);
+    AreaReading asking =
+        new AreaReading("a", List.of(), 0, 3000, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, 0);
     assertThat(swept("a", 0, 900, 940).merge(asking).longestUnreadMillis(200)).isEqualTo(2060);
   }
 
@@ -125,7 +126,9 @@ class ReadingTest {
   void aChangeThatWasNoticedAndNeverJudgedIsCountedWhereverItWasDropped() {
     Reading reading =
         new Reading(
-            List.of(new AreaReading("a", List.of(), 0, 0, 0, 0, 2, 10, 0, 0, 0, 0, 0, null, 0)), 0, 0);
+            List.of(new AreaReading("a", List.of(), 0, 0, 0, 0, 2, 10, 0, 0, 0, 0, 0, null, 0)),
+            0,
+            0);
     assertThat(reading.merge(reading.judging(7)).counts(Instant.EPOCH).notJudged())
         .isEqualTo(2 + 3);
   }
@@ -151,7 +154,8 @@ class ReadingTest {
   void aBacklogBarsAPassUntilItIsReadBack() {
     assertThat(doubts(60_000, withBacklogs(1))).isNotEmpty();
     assertThat(doubts(60_000, withBacklogs(1).merge(withBacklogs(2)))).isEmpty();
-    assertThat(doubts(60_000, withBacklogs(AreaReading.ABANDONED).merge(withBacklogs(2)))).isNotEmpty();
+    assertThat(doubts(60_000, withBacklogs(AreaReading.ABANDONED).merge(withBacklogs(2))))
+        .isNotEmpty();
   }
 
   private static AreaReading withBacklogs(long count) {

@@ -22,7 +22,6 @@ import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.schedule.RunSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.store.Mode;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -112,7 +111,10 @@ class MadeUpReadsSimulationTest {
                 underLoad(5600, 5601, () -> lying = false);
                 underLoad(7000, 7001, () -> leader().ifPresent(name -> world.node(name).kill()));
               }
-            }, 1, 2, 3);
+            },
+        1,
+        2,
+        3);
   }
 
   private static void playWithWrongBalances(Told where) {

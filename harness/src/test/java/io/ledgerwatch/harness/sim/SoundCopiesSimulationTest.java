@@ -1,17 +1,13 @@
 package io.ledgerwatch.harness.sim;
 
-import java.util.stream.LongStream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.harness.sim.schedule.MemberRollbackSchedule;
 import io.ledgerwatch.harness.sim.schedule.MemberRollbackSchedule.Sequel;
 import io.ledgerwatch.harness.sim.schedule.OmittedWriteSchedule;
 import io.ledgerwatch.harness.sim.schedule.OmittedWriteSchedule.Mishap;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.store.Mode;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -94,7 +90,15 @@ class SoundCopiesSimulationTest {
   @Test
   void withNoTokensToShowWhoRestartedALossSaysThatEitherSideMayBeAtFault() {
     Schedules.requireStillHold(
-        seed -> new MemberRollbackSchedule(seed, Sequel.DIVERGES_AND_ANSWERS).withoutTokens().withATransferOvertaken(), 1, 5, 18, 24, 35);
+        seed ->
+            new MemberRollbackSchedule(seed, Sequel.DIVERGES_AND_ANSWERS)
+                .withoutTokens()
+                .withATransferOvertaken(),
+        1,
+        5,
+        18,
+        24,
+        35);
   }
 
   /** Its window has no heartbeat to end it, and so takes in some of their later transfers. */

@@ -2,7 +2,6 @@ package io.ledgerwatch.harness.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

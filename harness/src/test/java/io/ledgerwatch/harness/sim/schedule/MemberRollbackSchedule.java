@@ -1,8 +1,7 @@
 package io.ledgerwatch.harness.sim.schedule;
 
-import io.ledgerwatch.api.CopyState;
-
 import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
@@ -33,7 +32,7 @@ public final class MemberRollbackSchedule extends RunSchedule {
   private final Outcast outcast = new Outcast(cluster, MEMBER);
   private long backup;
   private boolean tokens = true;
- private boolean unseen;
+  private boolean unseen;
   private boolean deposes;
   private boolean overtaken;
   private List<Commit> lost = List.of();
@@ -66,7 +65,8 @@ public final class MemberRollbackSchedule extends RunSchedule {
     return this;
   }
 
-  @Override public Store connect(SimNode node) {
+  @Override
+  public Store connect(SimNode node) {
     return outcast.connect(node, super.connect(node));
   }
 
@@ -142,14 +142,16 @@ public final class MemberRollbackSchedule extends RunSchedule {
     if (lost.isEmpty() || (!wentOn && report.findings().isEmpty())) {
       return;
     }
-    List<Finding> blaming = report.findings().stream().filter(one -> tokens || !isOnEitherSide(one)).toList();
+    List<Finding> blaming =
+        report.findings().stream().filter(one -> tokens || !isOnEitherSide(one)).toList();
     if (blaming.size() < report.findings().size()) {
       world.mark("either side");
       if (blaming.isEmpty()) {
         return;
       }
     }
-    require(blaming.size() == 1 && blaming.get(0).copies().equals(List.of(MEMBER)),
+    require(
+        blaming.size() == 1 && blaming.get(0).copies().equals(List.of(MEMBER)),
         Invariant.RIGHT_FINDING,
         "not one entry on " + MEMBER,
         report);
