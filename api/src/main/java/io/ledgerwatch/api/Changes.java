@@ -55,12 +55,11 @@ public record Changes(Longs versions, Longs keys, Values before, Values after) {
     after.addAll(source.after, from, to);
   }
 
-  /** Whether another batch has the same changes, in the same order. */
-  public boolean same(Changes other) {
-    return equals(other)
-        || (keys.same(other.keys)
-            && versions.same(other.versions)
-            && before.same(other.before)
-            && after.same(other.after));
+  /** Whether so many changes from an index on equal those of another batch. */
+  public boolean same(int from, Changes other, int otherFrom, int count) {
+    return keys.same(from, other.keys, otherFrom, count)
+        && versions.same(from, other.versions, otherFrom, count)
+        && before.same(from, other.before, otherFrom, count)
+        && after.same(from, other.after, otherFrom, count);
   }
 }

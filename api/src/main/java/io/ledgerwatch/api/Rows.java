@@ -21,4 +21,11 @@ public record Rows(long version, Longs keys, Values values) {
     keys.add(key);
     values.add(value);
   }
+
+  /** Whether so many rows from an index on equal those of another page, at the same version. */
+  public boolean same(int from, Rows other, int otherFrom, int count) {
+    return version == other.version
+        && keys.same(from, other.keys, otherFrom, count)
+        && values.same(from, other.values, otherFrom, count);
+  }
 }

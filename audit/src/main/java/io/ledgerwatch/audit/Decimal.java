@@ -24,6 +24,17 @@ public final class Decimal {
     return read(values.array(), offset, offset + values.length(i));
   }
 
+  /** Reads every entry into the start of an array. */
+  public static void readAll(Values values, long[] into) {
+    byte[] bytes = values.array();
+    int[] ends = values.ends();
+    for (int i = 0, from = 0, size = values.size(); i < size; i++) {
+      int to = ends[i] ^ (ends[i] >> 31);
+      into[i] = read(bytes, from, to);
+      from = to;
+    }
+  }
+
   public static long read(byte[] bytes, int from, int to) {
     int length = to - from;
     if (!ShortText.fit(bytes, from, length)) {

@@ -89,8 +89,8 @@ public final class Cells {
   }
 
   /**
-   * Whether one auditor reads a piece of history on every copy, and so tallies it only once. At a
-   * lower rate it is worth more that no one auditor has all the first answers.
+   * Whether one auditor reads a piece on every copy, and so tallies it only once. At a lower rate
+   * it is worth more that no one auditor has all the first answers.
    */
   public boolean readCopiesTogether() {
     return heavy && !areMany();

@@ -117,6 +117,13 @@ public final class Tallier {
     }
   }
 
+  /** The same, for a caller that has {@link Decimal#readAll read} their balances. */
+  public void add(Rows page, long[] balances) {
+    for (int i = 0; i < page.size(); i++) {
+      addRow(page.keys().get(i), balances[i], page.values(), i);
+    }
+  }
+
   /** Adds a page of changes to any table. */
   public void add(Changes page) {
     for (int i = 0; i < page.size(); i++) {
@@ -157,8 +164,12 @@ public final class Tallier {
   }
 
   private void addRow(long key, Values values, int i) {
+    addRow(key, Decimal.read(values, i), values, i);
+  }
+
+  private void addRow(long key, long number, Values values, int i) {
     long account = Hash.mix(hashKey, key);
-    long balance = balance(key, values, i);
+    long balance = balance(key, number);
     rows.add(balance, Hash.mix(account, values, i));
     weight.add(account, balance);
   }
@@ -166,8 +177,8 @@ public final class Tallier {
   private void addChange(Changes page, int i) {
     long key = page.keys().get(i);
     long account = Hash.mix(hashKey, key);
-    long was = balance(key, page.before(), i);
-    long is = balance(key, page.after(), i);
+    long was = balance(key, Decimal.read(page.before(), i));
+    long is = balance(key, Decimal.read(page.after(), i));
     if (!page.before().isAbsent(i)) {
       rows.remove(was, Hash.mix(account, page.before(), i));
     }
@@ -216,8 +227,7 @@ public final class Tallier {
     unreceipted.add(Hash.mix(account, position), amount);
   }
 
-  private long balance(long account, Values values, int i) {
-    long balance = Decimal.read(values, i);
+  private long balance(long account, long balance) {
     if (!bank.allows(account, balance)) {
       malformed++;
       return 0;

@@ -92,7 +92,9 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOu
     if (isFastFleet()) {
       return Math.min(workers, each(fleetRate(), RATE_PER_WORKER_NODE));
     }
-    int forRate = rate == 0 ? MOST_FOR_A_RATE : Math.min(MOST_FOR_A_RATE, each(rate, SMALL_RATE));
+    // A store that scales out takes a round whole. Any other needs the connections of more nodes.
+    int ofANode = scalesOut && hosts == 0 ? RATE_PER_WORKER_NODE : SMALL_RATE;
+    int forRate = rate == 0 ? MOST_FOR_A_RATE : Math.min(MOST_FOR_A_RATE, each(rate, ofANode));
     int spare = hosts - otherNodes - 3 * Math.max(1, logGroupsForSpeed());
     spare -= gateways(spare);
     int wanted =

@@ -36,8 +36,7 @@ class PlanFileTest {
     assertThat(plan.bank().accounts()).isEqualTo(2_000_000);
     assertThat(plan.bank().total()).isEqualTo(200_000_000);
     assertThat(plan.load()).isEqualTo(new Plan.Load(400, 60_000));
-    int workerNodes = Math.max(2, Math.min(6, Runtime.getRuntime().availableProcessors() / 2));
-    assertThat(plan.harness()).isEqualTo(new Plan.Harness(workerNodes, 1, 3, false, Duration.ZERO));
+    assertThat(plan.harness()).isEqualTo(new Plan.Harness(2, 1, 3, false, Duration.ZERO));
     assertThat(plan.pass()).isEqualTo(new Plan.Pass(0.8, Duration.ofSeconds(60)));
     assertThat(plan.store().shards()).isEqualTo(2);
     assertThat(plan.fleet()).isNull();

@@ -26,6 +26,7 @@ import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.Cells;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.capture.EqualAnswers.Tallied;
 import io.ledgerwatch.harness.capture.HistoryInHand.Hold;
 import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
@@ -71,7 +72,7 @@ public final class CaptureServer {
   private final SpreadScans spread;
   private final Executor tallying;
   private final Map<String, Watched> watched;
-  private final EqualHistories equal = new EqualHistories();
+  private final EqualAnswers equal = new EqualAnswers();
   private final Captures kept;
   private final HistoryInHand inHand;
   private final Map<Asked, CompletableFuture<Receipts>> receiptsUnderWay =
@@ -171,7 +172,7 @@ public final class CaptureServer {
             sumOfPages(
                     List.of(piece),
                     KeyRange.ALL,
-                    page -> tallyOf(page, watchedOn(piece), false),
+                    page -> tallyOf(page, watchedOn(piece)),
                     PieceTally::plus)
                 .thenApply(tally -> new Captures.Reading(null, tally)));
   }
@@ -214,20 +215,26 @@ public final class CaptureServer {
 
   private CompletableFuture<Captures.Reading> tallied(Piece piece, Capture capture) {
     Watched spelledOut = watchedOn(piece);
-    boolean accounts = piece.snapshot() && Text.isAccount(piece.range().from());
-    Supplier<PieceTally> tally = () -> tallyOf(capture, spelledOut, accounts);
-    if (!piece.snapshot() && spelledOut.equals(Watched.NONE)) {
-      return equal.of(piece, capture, tally);
+    if (piece.snapshot() && Text.isAccount(piece.range().from())) {
+      return equal.of(piece, capture, () -> packed(capture));
     }
-    return CompletableFuture.completedFuture(
-        new Captures.Reading(
-            accounts ? new PackedCapture(capture) : new Captures.Whole(capture), tally.get()));
+    Supplier<Tallied> tally = () -> new Tallied(tallyOf(capture, spelledOut), null);
+    return !piece.snapshot() && spelledOut.equals(Watched.NONE)
+        ? equal.of(piece, capture, tally)
+        : CompletableFuture.completedFuture(tally.get().reading(capture));
   }
 
-  private PieceTally tallyOf(Capture capture, Watched spelledOut, boolean accounts) {
+  private Tallied packed(Capture accounts) {
+    Tallier tallier = new Tallier(bank);
+    PackedCapture packed = new PackedCapture(accounts, tallier::add);
+    return new Tallied(tallier.result(), packed);
+  }
+
+  /** Of history, or of a snapshot of slots and markers. */
+  private PieceTally tallyOf(Capture capture, Watched spelledOut) {
     Tallier tallier = new Tallier(bank, spelledOut);
     SlotTallier others = new SlotTallier(bank, workload);
-    capture.rows().forEach(accounts ? tallier::add : others::add);
+    capture.rows().forEach(others::add);
     for (Changes page : capture.changes()) {
       tallier.add(page);
       others.add(page);

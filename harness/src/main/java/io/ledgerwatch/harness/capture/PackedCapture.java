@@ -8,6 +8,7 @@ import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /**
  * A snapshot's rows, exactly as they came, in a byte or two each. A balance under the next key is
@@ -19,27 +20,17 @@ final class PackedCapture implements Captures.Kept {
   private final long version;
   private final byte[] packed;
 
-  PackedCapture(Capture capture) {
+  /** Hands each page on with its balances, as {@link Decimal#readAll} gives them. */
+  PackedCapture(Capture capture, BiConsumer<Rows, long[]> read) {
     version = capture.rows().isEmpty() ? 0 : capture.rows().get(0).version();
-    Out out = new Out(capture.rows().stream().mapToInt(Rows::size).sum() + 64);
-    long next = 0;
-    long last = 0;
+    Packer packer = new Packer(capture.rows().stream().mapToInt(Rows::size).sum());
+    long[] balances = new long[capture.rows().stream().mapToInt(Rows::size).max().orElse(0)];
     for (Rows page : capture.rows()) {
-      Values values = page.values();
-      for (int i = 0; i < page.size(); i++) {
-        long key = page.keys().get(i);
-        long balance = Decimal.read(values, i);
-        if (key == next && balance != Decimal.MALFORMED && balance < Long.MAX_VALUE) {
-          out.signed(balance >= last ? balance - last + 1 : balance - last);
-          last = balance;
-        } else {
-          out.signed(SPELLED_OUT).signed(key - next).flag(values.isAbsent(i));
-          out.unsigned(values.length(i)).raw(values.array(), values.offset(i), values.length(i));
-        }
-        next = key + 1;
-      }
+      Decimal.readAll(page.values(), balances);
+      packer.add(page, balances);
+      read.accept(page, balances);
     }
-    packed = out.toArray();
+    packed = packer.out.toArray();
   }
 
   @Override
@@ -71,5 +62,35 @@ final class PackedCapture implements Captures.Kept {
       }
     }
     return new Capture(List.of(rows), List.of());
+  }
+
+  private static final class Packer {
+    final Out out;
+    private long next;
+    private long last;
+
+    Packer(int rows) {
+      out = new Out(rows + rows / 4 + 64);
+    }
+
+    void add(Rows page, long[] balances) {
+      for (int i = 0; i < page.size(); i++) {
+        long key = page.keys().get(i);
+        if (key == next && balances[i] != Decimal.MALFORMED && balances[i] < Long.MAX_VALUE) {
+          long step = balances[i] - last;
+          // A step that is not negative is one more, so that none is SPELLED_OUT.
+          out.signed(step + (~step >>> (Long.SIZE - 1)));
+          last = balances[i];
+        } else {
+          spellOut(key, page.values(), i);
+        }
+        next = key + 1;
+      }
+    }
+
+    private void spellOut(long key, Values values, int i) {
+      out.signed(SPELLED_OUT).signed(key - next).flag(values.isAbsent(i));
+      out.unsigned(values.length(i)).raw(values.array(), values.offset(i), values.length(i));
+    }
   }
 }

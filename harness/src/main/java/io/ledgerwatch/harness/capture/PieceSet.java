@@ -42,8 +42,7 @@ public record PieceSet(List<Piece> pieces, int cell, int turn) {
           int share = Math.max(1, (snapshot ? SNAPSHOT_CALLS : HISTORY_CALLS) / byCell.size());
           int least = snapshot ? 1 + (its.size() - 1) / MAX_SNAPSHOT_PIECES : 1;
           int calls = Math.min(its.size(), Math.max(share, least));
-          int first =
-              snapshot ? copies + copy * calls : cells.readCopiesTogether() ? 0 : copy * calls;
+          int first = (snapshot ? copies : 0) + (cells.readCopiesTogether() ? 0 : copy * calls);
           for (int i = 0; i < calls; i++) {
             sets.add(
                 new PieceSet(

@@ -94,7 +94,7 @@ record RowSample(long listedAfter, long position, long[] keys, @Nullable Values 
    * written first is the likeliest to stay as it is.
    */
   Optional<Row> firstWrong(Values answer) {
-    if (values != null && values.same(answer)) {
+    if (values != null && values.same(0, answer, 0, keys.length)) {
       return Optional.empty();
     }
     return IntStream.range(0, keys.length)

@@ -6,6 +6,7 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Decimal;
@@ -20,6 +21,7 @@ import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.SimStore;
 import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Out;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** An auditor whose heap is smaller than a window must answer as one with room does. */
@@ -58,7 +61,10 @@ class LargePieceTest {
   @Test
   void itIsBisectedByKeyAndByVersion() {
     Out parts = CaptureCalls.write(CaptureCalls.encode(WINDOW), KeyRange.table(Keys.ACCOUNTS));
-    requireAlike(CaptureCalls.PARTS, parts.unsigned(2).signed(0).signed(50));
+    Longs starts = new Longs(2);
+    LongStream.of(0, 50).forEach(starts::add);
+    Columns.write(parts, starts);
+    requireAlike(CaptureCalls.PARTS, parts);
     requireAlike(
         CaptureCalls.SLICES, CaptureCalls.write(CaptureCalls.encode(List.of(WINDOW)), SLICES));
   }

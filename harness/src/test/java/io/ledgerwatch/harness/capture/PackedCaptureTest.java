@@ -44,7 +44,7 @@ class PackedCaptureTest {
     }
 
     for (KeyRange range : List.of(KeyRange.ALL, new KeyRange(1200, 1500))) {
-      Rows back = new PackedCapture(capture).including(range).rowsIn(range);
+      Rows back = new PackedCapture(capture, (page, balances) -> {}).including(range).rowsIn(range);
       assertThat(lines(back)).isNotEmpty().isEqualTo(lines(capture.rowsIn(range)));
       assertThat(back.version()).isEqualTo(9);
     }
@@ -57,7 +57,10 @@ class PackedCaptureTest {
       rows.add(7_000_000 + key, Long.toString(1_000_000 + key % 50).getBytes(UTF_8));
     }
 
-    assertThat(new PackedCapture(new Capture(List.of(rows), List.of())).bytes()).isLessThan(10_030);
+    assertThat(
+            new PackedCapture(new Capture(List.of(rows), List.of()), (page, balances) -> {})
+                .bytes())
+        .isLessThan(10_030);
   }
 
   private static List<String> lines(Rows rows) {
