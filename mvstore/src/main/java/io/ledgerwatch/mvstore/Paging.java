@@ -17,8 +17,10 @@ final class Paging {
   private final Network network;
   private final Branch branch;
   private final long position;
+  private final EqualPages equal;
 
-  Paging(Network network, Branch branch, long position) {
+  Paging(Network network, Branch branch, long position, EqualPages equal) {
+    this.equal = equal;
     this.network = network;
     this.branch = branch;
     this.position = position;
@@ -73,7 +75,7 @@ final class Paging {
     boolean hasMore = reply.flag();
     Out rest = request(part.range()).flag(false).unsigned(reply.unsigned()).signed(reply.signed());
     CompletableFuture<In> next = hasMore ? askChanges(part, rest) : null;
-    Changes page = EncodedChanges.read(reply);
+    Changes page = equal.read(reply, part.range(), position);
     if (page.size() > 0) {
       synchronized (this) {
         pages.accept(page);

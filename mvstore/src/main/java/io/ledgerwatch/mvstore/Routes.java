@@ -1,5 +1,6 @@
 package io.ledgerwatch.mvstore;
 
+import java.util.Arrays;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Longs;
 import java.util.ArrayList;
@@ -48,15 +49,20 @@ final class Routes {
   }
 
   Split split(long[] keys) {
-    List<Longs> keysOfNode = new ArrayList<>();
-    for (int node = 0; node < nodes.size(); node++) {
-      keysOfNode.add(new Longs(keys.length * 5 / 4 / nodes.size()));
-    }
     int[] nodeOfKey = new int[keys.length];
+    int[] counts = new int[nodes.size()];
     for (int i = 0; i < keys.length; i++) {
       nodeOfKey[i] = nodeOfPartition[finder.of(keys[i])];
-      keysOfNode.get(nodeOfKey[i]).add(keys[i]);
+      counts[nodeOfKey[i]]++;
     }
-    return new Split(nodeOfKey, keysOfNode);
+    Longs[] keysOfNode = Arrays.stream(counts).mapToObj(Longs::new).toArray(Longs[]::new);
+    deal(keys, nodeOfKey, keysOfNode);
+    return new Split(nodeOfKey, List.of(keysOfNode));
+  }
+
+  private static void deal(long[] keys, int[] nodeOfKey, Longs[] keysOfNode) {
+    for (int i = 0; i < keys.length; i++) {
+      keysOfNode[nodeOfKey[i]].add(keys[i]);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.mvstore;
 
+import java.util.function.ToLongFunction;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
@@ -37,6 +38,7 @@ public final class TableClient implements RowHistory, AutoCloseable {
   private final Map<String, Integer> copyOfNode = new HashMap<>();
   private final PinClient pins;
   private final LatestReader latest;
+  private final EqualPages equalPages = new EqualPages();
 
   /**
    * Makes a client, and calls nobody yet.
@@ -154,7 +156,7 @@ public final class TableClient implements RowHistory, AutoCloseable {
 
   public CompletableFuture<Void> scan(
       String copy, long version, KeyRange range, Consumer<Rows> pages, Branch branch) {
-    Paging paging = new Paging(network, branch, version);
+    Paging paging = new Paging(network, branch, version, equalPages);
     return with(
         copy,
         route -> {
@@ -179,7 +181,7 @@ public final class TableClient implements RowHistory, AutoCloseable {
       long through,
       Consumer<Changes> pages,
       Branch branch) {
-    Paging paging = new Paging(network, branch, through);
+    Paging paging = new Paging(network, branch, through, equalPages);
     return with(
         copy,
         route ->
@@ -191,7 +193,7 @@ public final class TableClient implements RowHistory, AutoCloseable {
 
   /** Each node sums its own rows. */
   public CompletableFuture<RowSum> sum(String copy, long version, KeyRange range, Branch branch) {
-    Paging paging = new Paging(network, branch, version);
+    Paging paging = new Paging(network, branch, version, equalPages);
     return with(
         copy,
         route ->
@@ -239,7 +241,7 @@ public final class TableClient implements RowHistory, AutoCloseable {
       if (keys.size() == 0) {
         replies.add(CompletableFuture.completedFuture(none));
       } else {
-        Out body = new Out(7 * keys.size() + 32).unsigned(version);
+        Out body = new Out(4 * keys.size() + 256).unsigned(version);
         Columns.write(body, keys);
         replies.add(send.apply(replies.size(), body));
       }
@@ -249,22 +251,34 @@ public final class TableClient implements RowHistory, AutoCloseable {
 
   private LatestRows latestRows(int[] nodeOfKey, List<Latest> replies) {
     int size = nodeOfKey.length;
-    LatestRows rows =
-        new LatestRows(
-            new Values(size), new Longs(size), new Longs(size), new Longs(size), new Longs(size));
-    int[] sources =
-        replies.stream().mapToInt(reply -> copyOfNode.getOrDefault(reply.node(), 0)).toArray();
-    int[] taken = new int[replies.size()];
+    int bytes = replies.stream().mapToInt(reply -> reply.values().byteCount()).sum();
+    Values values = new Values(size, bytes);
+    Longs writtenAt = new Longs(size);
+    Latest[] ofNode = replies.toArray(Latest[]::new);
+    int[] taken = new int[ofNode.length];
     for (int node : nodeOfKey) {
-      Latest reply = replies.get(node);
       int i = taken[node]++;
-      rows.values().add(reply.values(), i);
-      rows.stamps().add(reply.stamp());
-      rows.writtenAt().add(reply.writtenAt().get(i));
-      rows.sources().add(sources[node]);
-      rows.readAt().add(reply.position());
+      values.add(ofNode[node].values(), i);
+      writtenAt.add(ofNode[node].writtenAt().get(i));
     }
-    return rows;
+    return new LatestRows(
+        values,
+        forEachKey(nodeOfKey, replies, Latest::stamp),
+        writtenAt,
+        forEachKey(nodeOfKey, replies, reply -> copyOfNode.getOrDefault(reply.node(), 0)),
+        forEachKey(nodeOfKey, replies, Latest::position));
+  }
+
+  private static Longs forEachKey(
+      int[] nodeOfKey, List<Latest> replies, ToLongFunction<Latest> number) {
+    long[] ofNode = replies.stream().mapToLong(number).toArray();
+    Longs column = new Longs(nodeOfKey.length);
+    column.extend(nodeOfKey.length);
+    long[] numbers = column.array();
+    for (int i = 0; i < nodeOfKey.length; i++) {
+      numbers[i] = ofNode[nodeOfKey[i]];
+    }
+    return column;
   }
 
   /** If any node read at another version than the one asked for, the caller is shown that one. */
@@ -276,7 +290,8 @@ public final class TableClient implements RowHistory, AutoCloseable {
         return reply;
       }
     }
-    Rows rows = new Rows(readAt, nodeOfKey.length);
+    int bytes = replies.stream().mapToInt(reply -> reply.values().byteCount()).sum();
+    Rows rows = new Rows(readAt, new Longs(nodeOfKey.length), new Values(nodeOfKey.length, bytes));
     int[] taken = new int[replies.size()];
     for (int node : nodeOfKey) {
       int i = taken[node]++;

@@ -25,6 +25,12 @@ public final class Out {
     bytes = new byte[capacity];
   }
 
+  /** Takes over an array that holds a whole message. */
+  public Out(byte[] message) {
+    bytes = message;
+    size = message.length;
+  }
+
   public int size() {
     return size;
   }

@@ -45,12 +45,12 @@ public final class CommitCalls {
   private CommitCalls() {}
 
   public static Out encode(Transactions batch) {
-    int valueBytes = batch.expected().byteCount() + batch.values().byteCount();
-    Out out = new Out(valueBytes + 16 * batch.keys().size() + 64);
+    int values = Columns.room(batch.expected()) + Columns.room(batch.values());
+    Out out = new Out(values + 7 * batch.keys().size() + 512);
     Columns.write(out, batch.ends());
     Columns.write(out, batch.keys());
     Columns.write(out, batch.stamps());
-    Columns.write(out, expectedByLeader(batch));
+    Columns.write(out, batch.expected());
     Columns.write(out, batch.values());
     return out;
   }
@@ -64,22 +64,7 @@ public final class CommitCalls {
         Columns.values(in));
   }
 
-  /**
-   * The leader goes by stamps. It looks at an expected value only for a chained write, and its bugs
-   * look only at numbers, so any other is left out.
-   */
-  private static Values expectedByLeader(Transactions batch) {
-    Values kept = new Values(batch.keys().size());
-    for (int i = 0; i < batch.keys().size(); i++) {
-      if (batch.stamps().get(i) == Transactions.CHAINED
-          || Numbers.read(batch.expected(), i) != Numbers.NONE) {
-        kept.add(batch.expected(), i);
-      } else {
-        kept.addAbsent();
-      }
-    }
-    return kept;
-  }
+  
 
   /** Adds one transaction of a batch to another batch. */
   public static void copy(Transactions from, int transaction, Transactions to) {

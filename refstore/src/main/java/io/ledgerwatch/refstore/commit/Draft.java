@@ -13,13 +13,19 @@ final class Draft {
   private final RecentWrites recent;
   private final CommitEntry.Writes writes;
 
-  /** It follows the version {@code previous}, and its first transaction gets {@code base + 1}. */
-  Draft(long previous, long base, RecentWrites recent, int capacity) {
+  /**
+   * It follows the version {@code previous}, and its first transaction gets {@code base + 1}.
+   *
+   * @param writes columns that it empties and fills, so that a leader makes no garbage of them
+   */
+  Draft(long previous, long base, RecentWrites recent, CommitEntry.Writes writes) {
     this.previous = previous;
     this.base = base;
     this.recent = recent;
-    this.writes =
-        new CommitEntry.Writes(new Longs(capacity / 2), new Longs(capacity), new Values(capacity));
+    this.writes = writes;
+    writes.ends().clear();
+    writes.keys().clear();
+    writes.values().clear();
   }
 
   CommitEntry.Writes writes() {

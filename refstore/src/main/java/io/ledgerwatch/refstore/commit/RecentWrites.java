@@ -1,37 +1,50 @@
 package io.ledgerwatch.refstore.commit;
 
 import io.ledgerwatch.api.Longs;
+import java.util.Arrays;
 
 /**
  * The version of the last write to each recently written key, in a fixed amount of memory. A key
- * hashes to a bucket of four, newest first, from which the oldest write drops out. So a key that is
- * not there was last written no later than the oldest one that is: the record may see a conflict
- * where there is none, but never misses one.
+ * hashes to a bucket of four places, newest first, from which the oldest write drops out. So a key
+ * that is not there was last written no later than the oldest one that is. Two keys with the same
+ * bucket and tag count as one. So the record may see a conflict where there is none, but never
+ * misses one. Which place has a key is as good as random, so no branch depends on that.
  *
  * <pre>
- * a bucket: | key | version | key | version | key | version | key | version |
+ * a place: | the version, less the horizon: 43 bits | tag, from the key's hash: 20 bits |
  * </pre>
  *
- * <p>An unused place reads as key 0 at version 0, which is true: nothing has dropped out yet.
+ * <p>An unused place reads as a write at the horizon, which is true: nothing has dropped out yet.
  */
 final class RecentWrites {
-  private static final int BUCKET_LONGS = 8;
+  private static final int PLACES = 4;
+  private static final int TAG_BITS = 20;
+  private static final long TAG = (1L << TAG_BITS) - 1;
+  private static final long MOST_ABOVE_HORIZON = Long.MAX_VALUE >>> TAG_BITS;
 
-  private final long[] slots;
-  private final int shift;
+  /** Receipts come in runs, so this many adjacent keys have adjacent buckets. */
+  private static final int RUN = 8;
+
+  private final long[] places;
+  private final int bucketMask;
   private long horizon;
+  private boolean empty = true;
 
   /** Keeps the prefetching loads from being optimised away. */
   @SuppressWarnings("unused")
   private long touched;
 
   RecentWrites(int bucketBits) {
-    slots = new long[BUCKET_LONGS << bucketBits];
-    shift = Long.SIZE - bucketBits;
+    places = new long[PLACES << bucketBits];
+    bucketMask = (1 << bucketBits) - 1;
   }
 
   /** From now on, any key may have been written at any version up to this one. */
   void forgetThrough(long version) {
+    if (!empty) {
+      Arrays.fill(places, 0);
+    }
+    empty = true;
     horizon = version;
   }
 
@@ -42,43 +55,61 @@ final class RecentWrites {
 
   /** A version no lower than that of the row's last write. */
   long lastWrittenBy(long key) {
-    int at = bucket(key);
-    int last = at + BUCKET_LONGS - 2;
-    while (at < last && slots[at] != key) {
-      at += 2;
-    }
-    return Math.max(slots[at + 1], horizon);
+    long hash = hash(key);
+    int at = bucket(hash);
+    long place = choose(matches(places[at + 2], hash), places[at + 2], places[at + 3]);
+    place = choose(matches(places[at + 1], hash), places[at + 1], place);
+    place = choose(matches(places[at], hash), places[at], place);
+    return horizon + (place >>> TAG_BITS);
   }
 
   /** Notes a write at a version no lower than any before it. */
   void add(long key, long version) {
-    long movedKey = key;
-    long movedVersion = version;
-    for (int at = bucket(key), end = at + BUCKET_LONGS; at < end; at += 2) {
-      long oldKey = slots[at];
-      long oldVersion = slots[at + 1];
-      slots[at] = movedKey;
-      slots[at + 1] = movedVersion;
-      if (oldKey == key) {
-        return;
-      }
-      movedKey = oldKey;
-      movedVersion = oldVersion;
+    if (version - horizon > MOST_ABOVE_HORIZON) {
+      forgetThrough(version);
     }
+    empty = false;
+    long hash = hash(key);
+    int at = bucket(hash);
+    long first = places[at];
+    long second = places[at + 1];
+    long third = places[at + 2];
+    long found = matches(first, hash);
+    places[at] = (version - horizon) << TAG_BITS | (hash & TAG);
+    places[at + 1] = choose(found, second, first);
+    found |= matches(second, hash);
+    places[at + 2] = choose(found, third, second);
+    found |= matches(third, hash);
+    places[at + 3] = choose(found, places[at + 3], third);
   }
 
-  /** Loads the buckets of these keys in a loop with no branches, so the cache misses overlap. */
+  /** Loads the buckets of these keys in a short loop, so the cache misses overlap. */
   void prefetch(Longs keys, int from, int to) {
     long sum = 0;
     for (int i = from; i < to; i++) {
-      int at = bucket(keys.get(i));
-      sum += slots[at] + slots[at + BUCKET_LONGS - 1];
+      int at = bucket(hash(keys.get(i)));
+      sum += places[at] + places[at + PLACES - 1];
     }
     touched = sum;
   }
 
-  private int bucket(long key) {
-    long mixed = key * 0x9E3779B97F4A7C15L;
-    return (int) (((mixed ^ (mixed >>> 32)) * 0xD6E8FEB86659FD93L) >>> shift) * BUCKET_LONGS;
+  /** The bucket is in its high half, and the tag in its low bits. */
+  private static long hash(long key) {
+    long mixed = (key & -RUN) * 0x9E3779B97F4A7C15L;
+    mixed = (mixed ^ (mixed >>> 32)) * 0xD6E8FEB86659FD93L;
+    return (mixed ^ (mixed >>> 44)) + (key & (RUN - 1)) * ((1L << Integer.SIZE) + 1);
+  }
+
+  private int bucket(long hash) {
+    return ((int) (hash >>> Integer.SIZE) & bucketMask) * PLACES;
+  }
+
+  /** All ones if the place has the hash's tag, and otherwise zero. */
+  private static long matches(long place, long hash) {
+    return (((place ^ hash) & TAG) - 1) >> 63;
+  }
+
+  private static long choose(long mask, long ifOnes, long ifZero) {
+    return ifZero ^ ((ifOnes ^ ifZero) & mask);
   }
 }

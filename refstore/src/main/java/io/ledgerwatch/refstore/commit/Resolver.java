@@ -1,5 +1,7 @@
 package io.ledgerwatch.refstore.commit;
 
+import io.ledgerwatch.api.Values;
+import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Commits.Status;
 import io.ledgerwatch.api.Transactions;
@@ -31,6 +33,8 @@ final class Resolver {
   private final InstantSource clock;
   private final Switches switches = new Switches(this::reported);
   private final CommitBugs bugs = new CommitBugs(switches);
+  private final CommitEntry.Writes drafted =
+      new CommitEntry.Writes(new Longs(0), new Longs(0), new Values(0));
 
   /** What the log will be once all proposals so far have committed. */
   private LogState state;
@@ -74,8 +78,8 @@ final class Resolver {
 
   /** The answers to some requests. The proposal takes no version if all were refused. */
   Resolved resolve(List<Request> requests) {
-    int writes = requests.stream().mapToInt(request -> request.batch().keys().size()).sum();
-    Draft draft = new Draft(state.version(), base(), recent, writes);
+    
+    Draft draft = new Draft(state.version(), base(), recent, drafted);
     List<Commits> answers = requests.stream().map(request -> resolve(request, draft)).toList();
     draft.endPosition(mode.step());
     long last = draft.writes().versions() == 0 ? state.version() : draft.version();
@@ -154,7 +158,7 @@ final class Resolver {
 
   /** An entry that only moves the newest version on. */
   Proposal tick() {
-    Draft nothing = new Draft(state.version(), base(), recent, 0);
+    Draft nothing = new Draft(state.version(), base(), recent, drafted);
     nothing.end();
     nothing.endPosition(mode.step());
     return proposal(nothing.version(), nothing.writes());

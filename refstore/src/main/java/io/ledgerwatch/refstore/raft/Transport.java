@@ -1,5 +1,7 @@
 package io.ledgerwatch.refstore.raft;
 
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
@@ -65,13 +67,16 @@ final class Transport implements ServerFactory, RaftServerRpc {
   }
 
   static Out encode(MessageLite message) {
-    byte[] bytes = message.toByteArray();
-    return new Out(bytes.length).raw(bytes, 0, bytes.length);
+    return new Out(message.toByteArray());
   }
 
   static <T> T decode(Parser<T> parser, In in) throws IOException {
     int length = in.remaining();
-    return parser.parseFrom(in.array(), in.skip(length), length);
+    // A message's bytes never change, so its entries need no copies of their own.
+    CodedInputStream bytes =
+        UnsafeByteOperations.unsafeWrap(in.array(), in.skip(length), length).newCodedInput();
+    bytes.enableAliasing(true);
+    return parser.parseFrom(bytes);
   }
 
   /** Whether Ratis has asked for a vote since this was last called. */
