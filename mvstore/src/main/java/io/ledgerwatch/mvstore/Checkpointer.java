@@ -1,7 +1,6 @@
 package io.ledgerwatch.mvstore;
 
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Out;
 import io.ledgerwatch.wire.ThreadLoop;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +25,7 @@ final class Checkpointer implements AutoCloseable {
   private static final long WORTH = 3;
 
   private final TableFiles files;
-  private final Loop loop;
+  private final ThreadLoop loop;
   private final Table table;
   private final PinBook pins;
   private final LongFunction<Image> pages;
@@ -38,7 +37,8 @@ final class Checkpointer implements AutoCloseable {
   private long finishedAt;
   private long loggedBytes;
 
-  Checkpointer(TableFiles files, Loop loop, Table table, PinBook pins, LongFunction<Image> pages) {
+  Checkpointer(
+      TableFiles files, ThreadLoop loop, Table table, PinBook pins, LongFunction<Image> pages) {
     this.files = files;
     this.loop = loop;
     this.table = table;
@@ -126,7 +126,7 @@ final class Checkpointer implements AutoCloseable {
 
   private Image page(long fromKey) {
     try {
-      return CompletableFuture.supplyAsync(() -> pages.apply(fromKey), loop).get();
+      return CompletableFuture.supplyAsync(() -> pages.apply(fromKey), loop::executeLast).get();
     } catch (ExecutionException | InterruptedException e) {
       throw StoreException.of(e);
     }

@@ -24,10 +24,12 @@ final class EqualPages {
   Changes read(In reply, KeyRange range, long position) {
     int from = reply.skip(0);
     int to = from + reply.remaining();
-    int place = Long.hashCode((range.from() + position) * 0x9E3779B97F4A7C15L + to - from) & (PLACES - 1);
+    int place =
+        Long.hashCode((range.from() + position) * 0x9E3779B97F4A7C15L + to - from) & (PLACES - 1);
     WeakReference<Page> last = known.get(place);
     Page other = last == null ? null : last.get();
-    if (other != null && Arrays.equals(other.bytes, other.from, other.to, reply.array(), from, to)) {
+    if (other != null
+        && Arrays.equals(other.bytes, other.from, other.to, reply.array(), from, to)) {
       return other.changes;
     }
     Changes changes = EncodedChanges.read(reply);

@@ -1,9 +1,9 @@
 package io.ledgerwatch.mvstore;
 
-import java.util.Arrays;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Longs;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Which node of one copy holds which keys. */

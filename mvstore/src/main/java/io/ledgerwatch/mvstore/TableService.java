@@ -8,12 +8,15 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
-import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
+import io.ledgerwatch.wire.ThreadLoop;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
@@ -24,20 +27,24 @@ import java.util.function.Supplier;
 /**
  * Answers reads of a table on the loop that owns it. Every request starts with the position or the
  * version that it needs, and waits a moment for it. Each answer is one bounded page, so writes go
- * on in between.
+ * on in between. Scans take turns, one page at a time, and all else goes before the next page: a
+ * writer that waits loses to others.
  */
 final class TableService {
+  private static final Set<Method> SCANS =
+      Set.of(TableCalls.SCAN, TableCalls.SUM, TableCalls.IMAGE);
   private static final int MAX_REQUESTS = 8192;
   private static final long WRITER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Network network;
-  private final Loop loop;
+  private final ThreadLoop loop;
   private final Table table;
   private final TableHost.Owner owner;
   private final Semaphore slots = new Semaphore(MAX_REQUESTS);
   private final PriorityQueue<Request> waiting =
       new PriorityQueue<>(Comparator.comparingLong(Request::version));
 
+  private final Queue<Request> scans = new ArrayDeque<>();
   private final long life = ThreadLocalRandom.current().nextLong();
 
   /** Each page is encoded before the next is read, so all use the same columns. */
@@ -49,14 +56,15 @@ final class TableService {
 
   private long readForWritingUntil;
 
-  private record Request(long version, Supplier<Out> answer, CompletableFuture<Out> reply) {}
+  private record Request(
+      long version, boolean scans, Supplier<Out> answer, CompletableFuture<Out> reply) {}
 
   /** Works out the reply to a request, once the table has its version or the wait is over. */
   interface Answer {
     Out to(long asked, In request);
   }
 
-  TableService(Network network, Loop loop, Table table, TableHost.Owner owner) {
+  TableService(Network network, ThreadLoop loop, Table table, TableHost.Owner owner) {
     this.network = network;
     this.loop = loop;
     this.table = table;
@@ -78,7 +86,7 @@ final class TableService {
   void wake() {
     while (!waiting.isEmpty() && waiting.element().version() <= table.applied()) {
       Request request = waiting.remove();
-      loop.execute(() -> answer(request));
+      loop.execute(() -> begin(request));
     }
   }
 
@@ -106,7 +114,11 @@ final class TableService {
           loop.execute(
               () ->
                   admit(
-                      new Request(needed.applyAsLong(asked), () -> answer.to(asked, body), reply)));
+                      new Request(
+                          needed.applyAsLong(asked),
+                          SCANS.contains(method),
+                          () -> answer.to(asked, body),
+                          reply)));
           return reply;
         });
   }
@@ -117,7 +129,7 @@ final class TableService {
 
   private void admit(Request request) {
     if (request.version() <= table.applied()) {
-      answer(request);
+      begin(request);
       return;
     }
     waiting.add(request);
@@ -128,6 +140,22 @@ final class TableService {
             answer(request);
           }
         });
+  }
+
+  private void begin(Request request) {
+    if (!request.scans()) {
+      answer(request);
+    } else if (scans.add(request) && scans.size() == 1) {
+      loop.executeLast(this::scanNext);
+    }
+  }
+
+  private void scanNext() {
+    answer(scans.element());
+    scans.remove();
+    if (!scans.isEmpty()) {
+      loop.executeLast(this::scanNext);
+    }
   }
 
   private void answer(Request request) {

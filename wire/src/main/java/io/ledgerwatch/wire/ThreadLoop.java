@@ -1,5 +1,6 @@
 package io.ledgerwatch.wire;
 
+import io.netty.channel.SingleThreadEventLoop;
 import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -36,14 +37,24 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   @Override
   public void schedule(Duration delay, Runnable task) {
-    try {
-      if (delay.isZero() || delay.isNegative()) {
-        executor.execute(() -> run(task));
-      } else {
-        executor.schedule(() -> run(task), delay.toNanos(), TimeUnit.NANOSECONDS);
-      }
-    } catch (RejectedExecutionException ended) {
-      closed = true;
+    if (delay.isZero() || delay.isNegative()) {
+      handOver(() -> executor.execute(() -> run(task)));
+    } else {
+      handOver(() -> executor.schedule(() -> run(task), delay.toNanos(), TimeUnit.NANOSECONDS));
+    }
+  }
+
+  /**
+   * Runs a task that can wait. On a network thread, it runs once the sockets have been read again,
+   * and what they brought has been dealt with.
+   */
+  public void executeLast(Runnable task) {
+    if (executor instanceof SingleThreadEventLoop network) {
+      schedule(
+          Duration.ofNanos(1),
+          () -> handOver(() -> network.executeAfterEventLoopIteration(() -> run(task))));
+    } else {
+      execute(task);
     }
   }
 
@@ -52,6 +63,14 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     closed = true;
     if (ownsThread) {
       executor.shutdownNow();
+    }
+  }
+
+  private void handOver(Runnable toTheThread) {
+    try {
+      toTheThread.run();
+    } catch (RejectedExecutionException ended) {
+      closed = true;
     }
   }
 

@@ -321,6 +321,25 @@ class SocketNetworkTest {
     assertThat(ranAfterClosing).isFalse();
   }
 
+  @Test
+  void tasksThatCanWaitLetTheNetworkAnswerBetweenThem() {
+    SocketNetwork b = node("b", "secret", null, Gate.OPEN);
+    SocketNetwork a = node("a", "secret", null, Gate.OPEN);
+    ThreadLoop loop = b.loop("work");
+    CompletableFuture<Void> begun = new CompletableFuture<>();
+    loop.executeLast(
+        new Runnable() {
+          @Override
+          public void run() {
+            begun.complete(null);
+            loop.executeLast(this);
+          }
+        });
+    begun.join();
+
+    assertThat(hello(a, PATIENT).join().text()).isEqualTo("hello");
+  }
+
   /** Far more than the limit and the sockets' own buffers take. */
   private static List<CompletableFuture<In>> flood(
       Network from, String peer, Method method, Out body) {

@@ -3,8 +3,6 @@ package io.ledgerwatch.refstore.commit;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Commits.Status;
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.api.Values;
-import io.ledgerwatch.refstore.feed.Numbers;
 import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Method;
@@ -63,8 +61,6 @@ public final class CommitCalls {
         Columns.values(in),
         Columns.values(in));
   }
-
-  
 
   /** Adds one transaction of a batch to another batch. */
   public static void copy(Transactions from, int transaction, Transactions to) {

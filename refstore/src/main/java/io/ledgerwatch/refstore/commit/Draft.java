@@ -1,6 +1,5 @@
 package io.ledgerwatch.refstore.commit;
 
-import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.Values;
 import io.ledgerwatch.refstore.feed.CommitEntry;

@@ -1,10 +1,10 @@
 package io.ledgerwatch.refstore.commit;
 
-import io.ledgerwatch.api.Values;
-import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Commits.Status;
+import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.api.Values;
 import io.ledgerwatch.mvstore.Numbering;
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Bug;
@@ -78,7 +78,7 @@ final class Resolver {
 
   /** The answers to some requests. The proposal takes no version if all were refused. */
   Resolved resolve(List<Request> requests) {
-    
+
     Draft draft = new Draft(state.version(), base(), recent, drafted);
     List<Commits> answers = requests.stream().map(request -> resolve(request, draft)).toList();
     draft.endPosition(mode.step());
