@@ -93,21 +93,21 @@ record DialectTrial(JdbcServer writer, JournalTables tables) {
       writes.write(connection, table.key(0), largest, smallest);
       writes.write(connection, table.key(0), smallest, null);
     }
-    JournalHistory history = new JournalHistory(tables);
-    history.begin(connection);
-    history.cut(connection, List.of());
+    tables.cuts().begin(connection);
+    tables.cuts().cut(connection, new InsertedJournal(tables), List.of());
     connection.rollback();
   }
 
   private void insert(Connections session, String body) {
     session.call(
-        connection ->
-            Sql.update(connection, "INSERT INTO " + journal() + " (body) VALUES (?)", body));
+        connection -> {
+          new InsertedJournal(tables).insert(connection, body);
+          return true;
+        });
   }
 
   private List<String> bodies(Connection connection) throws SQLException {
-    return Sql.list(
-        connection, row -> row.getString(1), "SELECT body FROM " + journal() + " ORDER BY id");
+    return new InsertedJournal(tables).bodies(connection);
   }
 
   private String journal() {

@@ -24,21 +24,23 @@ final class JdbcCluster implements AutoCloseable {
 
   private final List<JdbcServer> servers;
   private final JournalTables tables;
+  private final Journal journal;
   private final JournalOptions options;
   private final Pool searches = new Pool("find-writer", 1, JdbcServer.SLOW);
   private @Nullable CompletableFuture<JdbcServer> search;
   private long searchedAt;
   private @Nullable JdbcServer writer;
 
-  JdbcCluster(StoreSettings settings, JournalAdapter.Access access) {
-    tables = new JournalTables(access.dialect(), settings.prefix());
+  JdbcCluster(StoreSettings settings, Access access) {
+    tables = access.tables();
+    journal = access.journal();
     options = JournalOptions.of(access.options());
     servers =
         settings.endpoints().stream()
             .map(
                 endpoint ->
                     new JdbcServer(
-                        endpoint, access.dialect(), options, access.openers().apply(endpoint)))
+                        endpoint, tables.dialect(), options, access.openers().apply(endpoint)))
             .toList();
   }
 
@@ -48,6 +50,10 @@ final class JdbcCluster implements AutoCloseable {
 
   JournalTables tables() {
     return tables;
+  }
+
+  Journal journal() {
+    return journal;
   }
 
   JournalOptions options() {

@@ -6,30 +6,16 @@ import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
-import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.api.kit.Pool;
-import io.ledgerwatch.sql.Connections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
-/**
- * An adapter whose history is a {@link JournalHistory}. A subclass says how its database is
- * reached.
- */
+/** An adapter whose history is a {@link Journal}. A subclass says how its database is reached. */
 public abstract class JournalAdapter implements StoreAdapter {
-  /**
-   * How to reach a plan's database.
-   *
-   * @param openers gives, for an endpoint, a way to open plain connections to it
-   */
-  public record Access(
-      DialectFile dialect, Options options, Function<String, Connections.Opener> openers) {}
-
   /** It connects to nothing, and refuses bad options. */
   protected abstract Access access(StoreSettings settings);
 
@@ -40,12 +26,7 @@ public abstract class JournalAdapter implements StoreAdapter {
 
   @Override
   public void validate(StoreSettings settings, Needs needs) {
-    try (JdbcCluster cluster = cluster(settings)) {
-      if (!settings.endpoints().containsAll(cluster.options().balanced())) {
-        throw new IllegalArgumentException(
-            "store.options." + JournalOptions.BALANCED + " may name only some of store.endpoints");
-      }
-    }
+    JournalOptions.of(access(settings).options()).requireAmong(settings.endpoints());
   }
 
   @Override
@@ -83,7 +64,8 @@ public abstract class JournalAdapter implements StoreAdapter {
 
   @Override
   public Store open(StoreSettings settings) {
-    return new JournalStore(cluster(settings), settings.style());
+    JdbcCluster cluster = cluster(settings);
+    return new JournalStore(new JdbcStore(cluster, settings.style()), cluster);
   }
 
   @Override

@@ -14,7 +14,14 @@ import java.util.List;
 public record JournalOptions(int isolation, int inFlight, List<String> balanced) {
   public static final String BALANCED = "balanced_readers";
 
-  static JournalOptions of(Options options) {
+  public void requireAmong(List<String> endpoints) {
+    if (!endpoints.containsAll(balanced)) {
+      throw new IllegalArgumentException(
+          "store.options." + BALANCED + " may name only some of store.endpoints");
+    }
+  }
+
+  public static JournalOptions of(Options options) {
     int isolation =
         switch (options.choice("isolation", "read-committed", "repeatable-read", "serializable")) {
           case "repeatable-read" -> Connection.TRANSACTION_REPEATABLE_READ;

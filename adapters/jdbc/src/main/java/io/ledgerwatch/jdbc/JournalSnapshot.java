@@ -1,19 +1,19 @@
 package io.ledgerwatch.jdbc;
 
+import io.ledgerwatch.api.ForwardingSnapshot;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots;
-import io.ledgerwatch.api.kit.Pool;
-import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.SqlSnapshot;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,115 +24,97 @@ import org.jspecify.annotations.Nullable;
  * that have no position yet are undone. The writer's snapshot is given as it is. Undoing there
  * would hide the commits of a second writer, which no heartbeat ever cuts.
  */
-final class JournalSnapshot implements Snapshots.Snapshot {
-  private final Snapshots.Snapshot raw;
-  private final boolean atCut;
-  private final NavigableMap<Long, RowImages> undone;
+final class JournalSnapshot extends ForwardingSnapshot {
+  private final SqlSnapshot raw;
+  private final Journal journal;
 
-  JournalSnapshot(Snapshots.Snapshot raw, boolean atCut, NavigableMap<Long, RowImages> undone) {
+  private JournalSnapshot(SqlSnapshot raw, Journal journal) {
+    super(raw);
     this.raw = raw;
-    this.atCut = atCut;
-    this.undone = undone;
+    this.journal = journal;
   }
 
-  static CompletableFuture<Snapshots.Snapshot> open(
-      JdbcServer server, JournalTables tables, Pool threads) {
-    Opening opening = new Opening(server, tables);
-    return SqlSnapshot.open(server.reads(), threads, new Reads(opening), connection -> false)
-        .thenApply(raw -> new JournalSnapshot(raw, opening.atCut, opening.uncut));
-  }
-
-  @Override
-  public boolean isPrefix() {
-    return atCut;
+  static Snapshots.Snapshot of(SqlSnapshot raw, Journal journal) {
+    return raw.isPrefix() ? new JournalSnapshot(raw, journal) : raw;
   }
 
   @Override
   public CompletableFuture<Rows> read(long[] keys) {
-    return raw.read(keys)
-        .thenApply(
-            found -> {
-              Rows rows = new Rows(0, found.size());
-              for (int i = 0; i < found.size(); i++) {
-                rows.add(found.keys().get(i), undo(found.keys().get(i), found.values().get(i)));
-              }
-              return rows;
-            });
+    Set<Long> wanted = Arrays.stream(keys).boxed().collect(Collectors.toSet());
+    return uncut(wanted::contains).thenCompose(uncut -> raw.read(keys).thenApply(uncut::undoEach));
   }
 
   /** A row that an undone commit deleted is put back in its place among the others. */
   @Override
   public CompletableFuture<Void> scan(KeyRange range, Consumer<Rows> pages) {
-    if (undone.isEmpty()) {
-      return raw.scan(range, pages);
+    return uncut(range::contains)
+        .thenCompose(
+            uncut ->
+                raw.scan(range, page -> pages.accept(uncut.undoPage(page)))
+                    .thenRun(
+                        () -> {
+                          Rows rest = uncut.rest();
+                          if (rest.size() > 0) {
+                            pages.accept(rest);
+                          }
+                        }));
+  }
+
+  /** It is read for each call, since a check may have moved the snapshot on. */
+  private CompletableFuture<Uncut> uncut(LongPredicate keys) {
+    return raw.ask(connection -> new Uncut(RowImages.net(journal.changes(connection, keys))));
+  }
+
+  /** The net changes that are still to be undone. */
+  private static final class Uncut {
+    private final NavigableMap<Long, RowImages> changes = new TreeMap<>();
+
+    Uncut(List<RowImages> net) {
+      net.forEach(change -> changes.put(change.key(), change));
     }
-    Deque<Long> changed = new ArrayDeque<>(undone.subMap(range.from(), range.to()).keySet());
-    return raw.scan(range, page -> pages.accept(undoPage(page, changed)))
-        .thenRun(
-            () -> {
-              Rows rest = new Rows(0, changed.size());
-              changed.forEach(key -> addIfPresent(key, null, rest));
-              if (rest.size() > 0) {
-                pages.accept(rest);
-              }
-            });
-  }
 
-  @Override
-  public void cancel() {
-    raw.cancel();
-  }
+    Rows undoEach(Rows found) {
+      Rows rows = new Rows(0, found.size());
+      for (int i = 0; i < found.size(); i++) {
+        long key = found.keys().get(i);
+        RowImages change = changes.get(key);
+        rows.add(key, change == null ? found.values().get(i) : change.undo(found.values().get(i)));
+      }
+      return rows;
+    }
 
-  @Override
-  public void close() {
-    raw.close();
-  }
-
-  private Rows undoPage(Rows page, Deque<Long> changed) {
-    Rows rows = new Rows(0, page.size());
-    for (int i = 0; i < page.size(); i++) {
-      long key = page.keys().get(i);
-      while (!changed.isEmpty() && changed.getFirst() <= key) {
-        long passed = changed.removeFirst();
-        if (passed < key) {
-          addIfPresent(passed, null, rows);
+    /** Pages come in key order. */
+    Rows undoPage(Rows page) {
+      Rows rows = new Rows(0, page.size());
+      for (int i = 0; i < page.size(); i++) {
+        long key = page.keys().get(i);
+        while (!changes.isEmpty() && changes.firstKey() < key) {
+          undoFirst(null, rows);
+        }
+        if (!changes.isEmpty() && changes.firstKey() == key) {
+          undoFirst(page.values().get(i), rows);
+        } else {
+          rows.keys().add(key);
+          rows.values().add(page.values(), i);
         }
       }
-      addIfPresent(key, page.values().get(i), rows);
-    }
-    return rows;
-  }
-
-  private void addIfPresent(long key, byte @Nullable [] now, Rows into) {
-    byte[] value = undo(key, now);
-    if (value != null) {
-      into.add(key, value);
-    }
-  }
-
-  private byte @Nullable [] undo(long key, byte @Nullable [] now) {
-    RowImages change = undone.get(key);
-    return change == null ? now : change.undo(now);
-  }
-
-  /** Begins one snapshot, and reads in it what has to be undone. */
-  private static final class Opening extends JournalTables {
-    private final JdbcServer server;
-    private boolean atCut;
-    private NavigableMap<Long, RowImages> uncut = new TreeMap<>();
-
-    Opening(JdbcServer server, JournalTables tables) {
-      super(tables.dialect(), tables.prefix());
-      this.server = server;
+      return rows;
     }
 
-    @Override
-    public void beginSnapshot(Connection connection) throws SQLException {
-      JdbcServer.limit(connection, JdbcServer.USUAL);
-      super.beginSnapshot(connection);
-      atCut = !server.isWritable(connection);
-      if (atCut) {
-        uncut = new JournalHistory(this).uncut(connection);
+    /** The rows beyond the last page. */
+    Rows rest() {
+      Rows rows = new Rows(0, changes.size());
+      while (!changes.isEmpty()) {
+        undoFirst(null, rows);
+      }
+      return rows;
+    }
+
+    private void undoFirst(byte @Nullable [] now, Rows into) {
+      RowImages change = changes.pollFirstEntry().getValue();
+      byte[] value = change.undo(now);
+      if (value != null) {
+        into.add(change.key(), value);
       }
     }
   }

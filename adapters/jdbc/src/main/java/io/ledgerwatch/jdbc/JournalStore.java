@@ -1,86 +1,72 @@
 package io.ledgerwatch.jdbc;
 
+import io.ledgerwatch.api.AbandonedLogs;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyState;
-import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.api.LatestRows;
-import io.ledgerwatch.api.OwnTotal;
+import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.Pins;
-import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.RowHistory;
-import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.Pool;
-import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.Sql;
-import io.ledgerwatch.sql.SqlTotals;
-import java.math.BigDecimal;
+import io.ledgerwatch.sql.SqlSnapshot;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/** A SQL database whose history is a {@link JournalHistory}. Each endpoint is one copy. */
-final class JournalStore implements Store, Pins {
+/**
+ * Gives positions and a history to a SQL store that lists its commits in a {@link Journal}. That
+ * store keeps its own way to write and read rows, and its snapshots must be {@link SqlSnapshot}s.
+ */
+public final class JournalStore extends ForwardingStore implements Pins {
   /**
    * It has no old reads. The audit makes them from snapshots, and so knows when each was really
    * taken, which the bounds of a finding rest on.
    */
-  private static final CopyKind KIND = new CopyKind(CopyKind.History.OWN, false, true, false);
+  static final CopyKind KIND = new CopyKind(CopyKind.History.OWN, false, true, false);
+
+  private static final Duration BETWEEN_TIDYINGS = Duration.ofSeconds(2);
 
   private final JdbcCluster cluster;
-  private final Style style;
-  private final JournalTables tables;
-  private final JournalHistory journal;
-  private final JournalWriter writer;
-  private final Map<String, Copy> copies = new LinkedHashMap<>();
-  private final Pool latestReads = new Pool("read-latest", 4, JdbcServer.QUICK);
+  private final Cuts cuts;
+  private final JournalWriter heartbeats;
+  private final Map<String, Copy> copies = new HashMap<>();
   private final Pool trims = new Pool("trim", 1, JdbcServer.QUICK);
+  private long tidiedAt = System.nanoTime();
 
   /** Each copy has threads of its own, so one that hangs holds up no other. */
-  private record Copy(JdbcServer server, Pool questions, Pool history, Pool snapshots) {}
+  private record Copy(JdbcServer server, Pool questions, Pool history) {}
 
-  JournalStore(JdbcCluster cluster, Style style) {
+  public JournalStore(Store rows, StoreSettings settings, Access access) {
+    this(rows, new JdbcCluster(settings, access));
+  }
+
+  JournalStore(Store rows, JdbcCluster cluster) {
+    super(rows);
     this.cluster = cluster;
-    this.style = style;
-    tables = cluster.tables();
-    journal = new JournalHistory(tables);
-    writer = new JournalWriter(cluster, style);
-    for (JdbcServer server : cluster.servers()) {
-      String name = BlockingStore.copyName(copies.size());
+    cuts = cluster.tables().cuts();
+    heartbeats = new JournalWriter(cluster, Style.CONDITIONAL);
+    for (String name : rows.copies()) {
       copies.put(
           name,
           new Copy(
-              server,
+              cluster.servers().get(copies.size()),
               new Pool(name + "-position", 2, JdbcServer.QUICK),
-              new Pool(name + "-history", 4, JdbcServer.USUAL),
-              new Pool(name + "-snapshot", 8, JdbcServer.USUAL)));
+              new Pool(name + "-history", 4, JdbcServer.USUAL)));
     }
-  }
-
-  @Override
-  public List<String> copies() {
-    return List.copyOf(copies.keySet());
-  }
-
-  /** A commit gets its position only at the next heartbeat, so no reply can give it. */
-  @Override
-  public Set<Promise> promises() {
-    return Set.of(Promise.SAME_POSITIONS);
   }
 
   @Override
@@ -92,25 +78,17 @@ final class JournalStore implements Store, Pins {
   public List<String> blindSpots() {
     List<String> notes = new ArrayList<>();
     notes.add(
-        "The history is a journal that the run keeps in the database's own tables, and positions are the journal's. A write by anyone else is in no journal row, so it is found only by its effect, and no commit is named for it.");
+        "The history is a journal that the run keeps in the database's own tables, and positions are the journal's. A transfer that is lost before the next heartbeat never has a position.");
     notes.add(
         "A replica's journal says what the writer did, and not what that replica applied. A wrong row that healed between two snapshots can have been missed.");
-    notes.add(
-        "A transfer that is lost before the next heartbeat never has a position. Damage to a journal row before that heartbeat cannot be told from damage to the rows that it lists.");
-    notes.add(
-        "Rows were read by their keys, and were not compared with a scan that uses no index.");
-    if (style == Style.RELATIVE) {
-      notes.add(
-          "The journal worked out each old balance from the new one, so a dropped leg cannot be tied to its transfer.");
+    notes.addAll(super.blindSpots());
+    for (String name : copies()) {
+      if (copy(name).server.balances()) {
+        notes.add(
+            "The copy %s is whichever reader %s chose for each connection. The readers were not checked one by one, and some may never have been read."
+                .formatted(name, copy(name).server.endpoint()));
+      }
     }
-    copies.forEach(
-        (name, copy) -> {
-          if (copy.server.balances()) {
-            notes.add(
-                "The copy %s is whichever reader %s chose for each connection. The readers were not checked one by one, and some may never have been read."
-                    .formatted(name, copy.server.endpoint()));
-          }
-        });
     if (copies.size() == 1) {
       notes.add("The plan has one endpoint, so no replica behind it was checked by itself.");
     }
@@ -118,35 +96,17 @@ final class JournalStore implements Store, Pins {
   }
 
   @Override
-  public CompletableFuture<LatestRows> readLatest(long[] keys) {
-    return latestReads.call(
-        () -> {
-          Rows found =
-              cluster
-                  .writer()
-                  .call(JdbcServer.USUAL, connection -> new Reads(tables).read(connection, keys));
-          LatestRows rows = new LatestRows(keys.length);
-          for (int i = 0; i < keys.length; i++) {
-            rows.add(found.values().get(i), 0, 0);
-          }
-          return rows;
-        });
-  }
-
-  @Override
   public CompletableFuture<Commits> commit(Transactions batch) {
-    return writer.commit(batch);
-  }
-
-  @Override
-  public CompletableFuture<Void> fill(KeyRange range, byte[] value) {
-    return writer.fill(range, value);
+    boolean hasHeartbeat =
+        IntStream.range(0, batch.keys().size())
+            .anyMatch(write -> batch.keys().get(write) == JournalWriter.HEARTBEAT);
+    return hasHeartbeat ? heartbeats.commit(batch) : super.commit(batch);
   }
 
   @Override
   public CompletableFuture<Long> newest(String name) {
     Copy copy = copy(name);
-    return copy.questions.call(() -> copy.server.call(JdbcServer.QUICK, journal::extent).newest());
+    return copy.questions.call(() -> copy.server.call(JdbcServer.QUICK, cuts::extent).newest());
   }
 
   @Override
@@ -154,17 +114,6 @@ final class JournalStore implements Store, Pins {
     Copy copy = copy(name);
     return copy.questions.call(
         () -> copy.server.call(JdbcServer.QUICK, connection -> stateOf(copy.server, connection)));
-  }
-
-  @Override
-  public CompletableFuture<Rows> read(String copy, long version, long[] keys) {
-    return noOldReads();
-  }
-
-  @Override
-  public CompletableFuture<Void> scan(
-      String copy, long version, KeyRange range, Consumer<Rows> pages) {
-    return noOldReads();
   }
 
   @Override
@@ -176,28 +125,24 @@ final class JournalStore implements Store, Pins {
               () ->
                   copy.server.run(
                       JdbcServer.USUAL,
-                      connection -> journal.changes(connection, range, after, through, pages)));
+                      connection -> cuts.changes(connection, range, after, through, pages)));
         });
+  }
+
+  /** A former writer's log knows nothing of the journal's positions. */
+  @Override
+  public Optional<AbandonedLogs> abandonedLogs() {
+    return Optional.empty();
   }
 
   @Override
   public Optional<Snapshots> snapshots() {
+    Snapshots raw = super.snapshots().orElseThrow();
     return Optional.of(
-        name -> JournalSnapshot.open(copy(name).server, tables, copy(name).snapshots));
-  }
-
-  @Override
-  public List<OwnTotal> ownTotals() {
-    return copies().stream()
-        .map(
-            name ->
-                new OwnTotal(
-                    name,
-                    unwanted ->
-                        copy(name)
-                            .snapshots
-                            .call(() -> copy(name).server.call(OwnTotal.LIMIT, this::total))))
-        .toList();
+        name ->
+            raw.open(name)
+                .thenApply(
+                    snapshot -> JournalSnapshot.of((SqlSnapshot) snapshot, cluster.journal())));
   }
 
   @Override
@@ -208,13 +153,15 @@ final class JournalStore implements Store, Pins {
   /** Nothing but a pin deletes history, so there is no lease to keep and no budget to use up. */
   @Override
   public CompletableFuture<Double> pin(String name, long version, Duration lease) {
-    return trims
-        .run(
-            () ->
-                cluster
-                    .writer()
-                    .run(JdbcServer.USUAL, connection -> journal.trim(connection, version)))
-        .thenApply(done -> 0.0);
+    return trims.call(
+        () -> {
+          cluster.writer().run(JdbcServer.USUAL, connection -> cuts.trim(connection, version));
+          if (System.nanoTime() - tidiedAt > BETWEEN_TIDYINGS.toNanos()) {
+            tidiedAt = System.nanoTime();
+            cluster.writer().bookkeeping().call(this::tidy);
+          }
+          return 0.0;
+        });
   }
 
   @Override
@@ -224,13 +171,20 @@ final class JournalStore implements Store, Pins {
 
   @Override
   public void close() {
-    writer.close();
-    List.of(latestReads, trims).forEach(Pool::close);
-    copies
-        .values()
-        .forEach(
-            copy -> List.of(copy.questions, copy.history, copy.snapshots).forEach(Pool::close));
+    heartbeats.close();
+    trims.close();
+    copies.values().forEach(copy -> List.of(copy.questions, copy.history).forEach(Pool::close));
+    super.close();
     cluster.close();
+  }
+
+  /** Such statements as {@code VACUUM} cannot be part of a transaction. */
+  private boolean tidy(Connection connection) throws SQLException {
+    connection.setAutoCommit(true);
+    for (String statement : cluster.tables().statements("tidy")) {
+      Sql.execute(connection, statement);
+    }
+    return true;
   }
 
   /** The journal is replicated like any table, so no failover or restart replaces a history. */
@@ -238,35 +192,11 @@ final class JournalStore implements Store, Pins {
     String life = server.balances() ? "" : server.ask(connection, "life");
     String tail = life.isEmpty() ? "" : life + " " + server.term(connection).orElse(-1);
     return new CopyState(
-            life,
-            tail,
-            JournalTables.JOURNAL,
-            journal.extent(connection).start(),
-            server.balances())
+            life, tail, JournalTables.JOURNAL, cuts.extent(connection).start(), server.balances())
         .begunAt(0);
-  }
-
-  private OwnTotal.Answer total(Connection connection) throws SQLException {
-    String query = SqlTotals.query(tables);
-    return Sql.list(
-            connection,
-            row ->
-                new OwnTotal.Answer(
-                    query,
-                    0,
-                    row.getLong(1),
-                    Objects.requireNonNullElse(row.getBigDecimal(2), BigDecimal.ZERO),
-                    row.getString(3)),
-            query)
-        .get(0);
   }
 
   private Copy copy(String name) {
     return Objects.requireNonNull(copies.get(name), name);
-  }
-
-  private static <T> CompletableFuture<T> noOldReads() {
-    return CompletableFuture.failedFuture(
-        new StoreException(StoreException.Kind.COLLECTED, "this adapter cannot read the past"));
   }
 }

@@ -10,11 +10,14 @@ import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The names and definitions of a run's tables in one dialect. */
-class JournalTables implements Dialect {
-  static final String JOURNAL = "journal";
-  static final String CUT = "cut";
+public final class JournalTables implements Dialect {
+  public static final String JOURNAL = "journal";
+  public static final String CUT = "cut";
 
   /** It shows that Ledgerwatch made the other tables, and which run holds them. */
   static final String OWNER = "ledgerwatch_owner";
@@ -22,16 +25,30 @@ class JournalTables implements Dialect {
   /** The tables that each claim makes anew. */
   static final List<String> DATA = List.of("account", "receipt", "marker", JOURNAL, CUT);
 
+  private static final Pattern BLANK =
+      Pattern.compile("\\{(prefix|" + String.join("|", DATA) + ")}");
+
   private final DialectFile dialect;
   private final String prefix;
 
-  JournalTables(DialectFile dialect, String prefix) {
+  private final UnaryOperator<String> names;
+
+  /** {@code names} gives a table's name in a statement. */
+  public JournalTables(DialectFile dialect, String prefix, UnaryOperator<String> names) {
     this.dialect = dialect;
-    this.prefix = prefix.replaceFirst("/\\z", "");
-    if (!this.prefix.matches("[a-z][a-z0-9_]{0,39}")) {
+    this.prefix = prefix;
+    this.names = names;
+  }
+
+  /** With the names that the dialect gives. */
+  static JournalTables under(String storePrefix, DialectFile dialect) {
+    String prefix = storePrefix.replaceFirst("/\\z", "");
+    if (!prefix.matches("[a-z][a-z0-9_]{0,39}")) {
       throw new IllegalArgumentException(
           "store.prefix becomes part of the tables' names, so it must start with a small letter, and have at most 40 small letters, digits and underscores");
     }
+    String pattern = dialect.text("table").replace("{prefix}", prefix);
+    return new JournalTables(dialect, prefix, table -> pattern.replace("{table}", table));
   }
 
   DialectFile dialect() {
@@ -43,7 +60,7 @@ class JournalTables implements Dialect {
   }
 
   String name(String table) {
-    return spelled("table").replace("{table}", table);
+    return names.apply(table);
   }
 
   @Override
@@ -51,13 +68,30 @@ class JournalTables implements Dialect {
     return name(table.label());
   }
 
-  /** A key of the dialect, with the run's prefix in it. */
+  Cuts cuts() {
+    return new Cuts(name(CUT));
+  }
+
+  /** A key of the dialect, with the run's prefix and tables in it. */
   String spelled(String key) {
-    return dialect.text(key).replace("{prefix}", prefix);
+    return fill(dialect.text(key));
+  }
+
+  List<String> statements(String key) {
+    return dialect.statements(key).stream().map(this::fill).toList();
+  }
+
+  private String fill(String text) {
+    return BLANK
+        .matcher(text)
+        .replaceAll(
+            blank ->
+                Matcher.quoteReplacement(
+                    blank.group(1).equals("prefix") ? prefix : name(blank.group(1))));
   }
 
   String lockAccount() {
-    return spelled("lock_account").replace("{account}", name(SqlTable.ACCOUNT));
+    return spelled("lock_account");
   }
 
   String create(String table) {
@@ -94,7 +128,8 @@ class JournalTables implements Dialect {
   @Override
   public void beginSnapshot(Connection connection) throws SQLException {
     connection.setAutoCommit(false);
-    for (String statement : dialect.statements("begin_snapshot")) {
+    connection.rollback(); // An earlier question may have begun a transaction.
+    for (String statement : statements("begin_snapshot")) {
       Sql.execute(connection, statement);
     }
     // Most databases take the snapshot at the first read of a table.

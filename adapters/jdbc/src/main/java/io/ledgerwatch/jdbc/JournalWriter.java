@@ -26,12 +26,12 @@ import java.util.stream.IntStream;
 
 /** Sends transactions to the endpoint that takes writes, each with its journal row. */
 final class JournalWriter implements AutoCloseable {
-  private static final long HEARTBEAT = Keys.of(Keys.MARKERS, 0);
+  static final long HEARTBEAT = Keys.of(Keys.MARKERS, 0);
   private static final Duration COMMIT_WAIT = Duration.ofSeconds(1);
   private static final int FILL_ROWS = 2_000;
 
   private final JdbcCluster cluster;
-  private final JournalHistory journal;
+
   private final RowWrites writes;
   private final Pool transfers;
 
@@ -42,7 +42,7 @@ final class JournalWriter implements AutoCloseable {
 
   JournalWriter(JdbcCluster cluster, Style style) {
     this.cluster = cluster;
-    journal = new JournalHistory(cluster.tables());
+
     writes = new RowWrites(cluster.tables(), style);
     transfers = new Pool("commit", cluster.options().inFlight(), COMMIT_WAIT);
   }
@@ -158,9 +158,9 @@ final class JournalWriter implements AutoCloseable {
       rows.add(row.get());
     }
     if (rows.stream().anyMatch(row -> row.key() == HEARTBEAT)) {
-      journal.cut(connection, rows);
+      cluster.tables().cuts().cut(connection, cluster.journal(), rows);
     } else {
-      journal.append(connection, rows);
+      cluster.journal().append(connection, rows);
     }
     return true;
   }

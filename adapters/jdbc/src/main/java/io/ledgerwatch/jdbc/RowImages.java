@@ -7,7 +7,11 @@ import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +21,14 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings(
     "ArrayRecordComponent") // The arrays are never changed, nor are two records compared.
-record RowImages(long key, byte @Nullable [] before, byte @Nullable [] after) {
+public record RowImages(long key, byte @Nullable [] before, byte @Nullable [] after) {
   /** The text of a transaction that changed nothing. Some databases cannot keep an empty text. */
   static final String NO_ROWS = "-";
 
   private static final String ABSENT = "~";
 
   /** A transaction's rows as one line of ASCII: {@code key,before,after;key,before,after}. */
-  static String encode(List<RowImages> rows) {
+  public static String encode(List<RowImages> rows) {
     return rows.isEmpty()
         ? NO_ROWS
         : rows.stream()
@@ -48,9 +52,38 @@ record RowImages(long key, byte @Nullable [] before, byte @Nullable [] after) {
     return rows;
   }
 
-  /** The net effect of this change and a later one to the same row. */
-  RowImages followedBy(RowImages later) {
-    return new RowImages(key, before, later.after);
+  /** One change for each row, in key order. */
+  public static List<RowImages> net(List<RowImages> changes) {
+    Map<Long, List<RowImages>> byKey = new TreeMap<>();
+    changes.forEach(row -> byKey.computeIfAbsent(row.key, any -> new ArrayList<>()).add(row));
+    return byKey.values().stream().map(RowImages::ends).toList();
+  }
+
+  /**
+   * Nested triggers may list one row's changes out of order. So its first value is the one that is
+   * left more often than it is reached, and its last the reverse. Changes that form no chain, as on
+   * a faulty server, are taken in the order given.
+   */
+  private static RowImages ends(List<RowImages> changes) {
+    RowImages first = changes.get(0);
+    if (changes.size() == 1) {
+      return first;
+    }
+    Map<String, Integer> surplus = new HashMap<>();
+    for (RowImages change : changes) {
+      surplus.merge(escaped(change.before), 1, Integer::sum);
+      surplus.merge(escaped(change.after), -1, Integer::sum);
+    }
+    surplus.values().removeIf(count -> count == 0);
+    if (surplus.isEmpty()) {
+      return new RowImages(first.key, first.before, first.before);
+    }
+    if (surplus.size() != 2 || !surplus.containsValue(1)) {
+      return new RowImages(first.key, first.before, changes.get(changes.size() - 1).after);
+    }
+    List<String> ends =
+        surplus.keySet().stream().sorted(Comparator.comparing(surplus::get)).toList();
+    return new RowImages(first.key, unescaped(ends.get(1)), unescaped(ends.get(0)));
   }
 
   /**

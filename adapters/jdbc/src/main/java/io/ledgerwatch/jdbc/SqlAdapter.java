@@ -67,8 +67,9 @@ public final class SqlAdapter extends JournalAdapter {
           "store.options.url must be a JDBC URL with {endpoint} in place of the host and port, such as jdbc:postgresql://{endpoint}/postgres");
     }
     Driver driver = driverFor(url.replace(ENDPOINT, settings.endpoints().get(0)), options);
-    return new Access(
+    return Access.of(
         dialect,
+        settings.prefix(),
         options,
         endpoint -> () -> connect(driver, url.replace(ENDPOINT, endpoint), dialect, options));
   }

@@ -48,7 +48,7 @@ final class TableClaim {
       writer.run(
           JdbcServer.SLOW,
           connection -> {
-            new JournalHistory(tables).begin(connection);
+            tables.cuts().begin(connection);
             Sql.update(
                 connection, "UPDATE " + owner + " SET body = ? WHERE id = 0", holder + " ready");
           });

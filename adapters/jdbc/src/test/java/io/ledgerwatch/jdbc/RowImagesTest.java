@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +34,26 @@ class RowImagesTest {
   void undoingAChangeNeverMendsAWrongRow(String before, String after, String now, String undone) {
     assertThat(new RowImages(1, bytes(before), bytes(after)).undo(bytes(now)))
         .isEqualTo(bytes(undone));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "100>90 90>89, 100>89",
+    "90>89 100>90, 100>89",
+    "100> >90, 100>90",
+    "100>90 90>100, 100>100",
+    "100>90 95>85, 100>85"
+  })
+  void aRowsChangesComeToOneInWhicheverOrderNestedTriggersListThem(String changes, String net) {
+    assertThat(RowImages.net(Stream.of(changes.split(" ")).map(RowImagesTest::change).toList()))
+        .usingRecursiveComparison()
+        .isEqualTo(List.of(change(net)));
+  }
+
+  private static RowImages change(String text) {
+    String[] ends = text.split(">", -1);
+    return new RowImages(
+        1, bytes(ends[0].isEmpty() ? null : ends[0]), bytes(ends[1].isEmpty() ? null : ends[1]));
   }
 
   private static byte[] bytes(String text) {

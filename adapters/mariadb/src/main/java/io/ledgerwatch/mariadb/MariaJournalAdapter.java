@@ -2,6 +2,7 @@ package io.ledgerwatch.mariadb;
 
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.jdbc.Access;
 import io.ledgerwatch.jdbc.DialectFile;
 import io.ledgerwatch.jdbc.JournalVariant;
 import io.ledgerwatch.mariadb.server.MariaOptions;
@@ -40,8 +41,9 @@ public abstract class MariaJournalAdapter extends JournalVariant {
       throw new IllegalArgumentException(
           "store.options.journal needs a cluster with one writer; set store.options.replication = \"semi-sync\" or \"async\"");
     }
-    return new Access(
+    return Access.of(
         DialectFile.bundled(product.kind()),
+        settings.prefix(),
         options.all(),
         endpoint -> MariaServer.all(product, settings.at(List.of(endpoint))).get(0)::dialPlainly);
   }

@@ -200,7 +200,7 @@ final class CommitRoute implements AutoCloseable {
     PostgresSchema schema = new PostgresSchema(primary.layout());
     PostgresServer.limit(connection, PostgresServer.USUAL);
     schema.begin(connection);
-    schema.mend(connection);
+    schema.mend(connection, primary.options());
     long accounts = schema.mark(connection).map(Mark::accounts).orElse(Mark.ANY_SIZE);
     schema.mark(connection, new Mark(true, accounts));
     Sql.execute(connection, "COMMIT");

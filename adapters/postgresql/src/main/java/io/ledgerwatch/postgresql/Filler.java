@@ -12,6 +12,7 @@ import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.client.Seats;
+import io.ledgerwatch.postgresql.client.TriggerJournal;
 import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
@@ -97,6 +98,7 @@ final class Filler implements AutoCloseable {
             FILLERS,
             connection -> {
               PostgresServer.limit(connection, PostgresServer.USUAL);
+              Sql.execute(connection, TriggerJournal.FILLING);
               long at = Position.on(connection).newest();
               if (table == SqlTable.ACCOUNT && layout.columns().setup().isPresent()) {
                 if (open(connection, layout, first, last, Long.parseLong(value))) {
@@ -162,6 +164,9 @@ final class Filler implements AutoCloseable {
     }
     if (reached.size() == members.servers().size()) {
       needless.set(Math.max(1, reached.stream().reduce(unfilledAt, Math::min)));
+    }
+    if (members.servers().get(0).options().keepsJournal()) {
+      return;
     }
     try {
       // Otherwise every feed in the next half minute would first decode all the rows of the fill.

@@ -1,6 +1,7 @@
 package io.ledgerwatch.postgresql;
 
 import io.ledgerwatch.api.CheckQuery;
+import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.api.IngredientSupport;
 import io.ledgerwatch.api.Keys;
@@ -16,6 +17,9 @@ import io.ledgerwatch.api.kit.ClientTls;
 import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.jdbc.Access;
+import io.ledgerwatch.jdbc.JournalOptions;
+import io.ledgerwatch.jdbc.JournalStore;
 import io.ledgerwatch.postgresql.client.Lsn;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.Position;
@@ -24,6 +28,7 @@ import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.PostgresSetup;
 import io.ledgerwatch.postgresql.client.Replication;
 import io.ledgerwatch.postgresql.client.SchemaNames;
+import io.ledgerwatch.postgresql.client.TriggerJournal;
 import io.ledgerwatch.postgresql.cluster.LocalPostgres;
 import io.ledgerwatch.postgresql.history.SlotGuard;
 import io.ledgerwatch.sql.SqlTable;
@@ -63,6 +68,7 @@ public final class PostgresAdapter implements StoreAdapter {
     }
     layout.columns().requireFor(settings.style());
     PostgresSetup.of(layout);
+    JournalOptions.of(options.all()).requireAmong(settings.endpoints());
     if (settings.owned()) {
       layout.columns().requireMaker();
       LocalPostgres.validate(settings);
@@ -125,12 +131,26 @@ public final class PostgresAdapter implements StoreAdapter {
 
   @Override
   public String label(StoreSettings settings, long position) {
-    return Lsn.text(position);
+    return PostgresOptions.of(settings.options()).keepsJournal()
+        ? Long.toString(position)
+        : Lsn.text(position);
   }
 
   @Override
   public Store open(StoreSettings settings) {
-    return PostgresStore.open(settings, PostgresStore.MEMBER);
+    PostgresOptions options = PostgresOptions.of(settings.options());
+    if (!options.keepsJournal()) {
+      return PostgresStore.open(settings, PostgresStore.MEMBER);
+    }
+    TriggerJournal journal = new TriggerJournal(SchemaNames.of(options, settings.prefix()));
+    return new JournalStore(
+        PostgresStore.open(settings, PostgresStore.MEMBER.with(CopyKind.History.NONE)),
+        settings,
+        new Access(
+            journal.tables(),
+            journal,
+            options.all(),
+            endpoint -> PostgresServer.all(settings.at(List.of(endpoint))).get(0)::dialPlainly));
   }
 
   @Override
@@ -145,6 +165,10 @@ public final class PostgresAdapter implements StoreAdapter {
 
   @Override
   public StoreSettings examineFollower(StoreSettings settings, Needs needs) {
+    if (!settings.owned() && PostgresOptions.of(settings.options()).keepsJournal()) {
+      throw new IllegalArgumentException(
+          "a follower keeps no journal, as nothing is written to it; set history = false to read no WAL there");
+    }
     return FollowerSetup.examine(settings, needs);
   }
 

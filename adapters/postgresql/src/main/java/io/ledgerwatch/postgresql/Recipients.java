@@ -1,6 +1,7 @@
 package io.ledgerwatch.postgresql;
 
 import io.ledgerwatch.postgresql.client.PostgresOptions;
+import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
@@ -20,7 +21,7 @@ final class Recipients {
       SELECT pubname, format('the publication %I (FOR ALL TABLES)', pubname)
         FROM pg_publication WHERE puballtables
       UNION SELECT pubname, format('the publication %I (FOR TABLES IN SCHEMA)', pubname)
-        FROM run, pg_publication p JOIN pg_publication_namespace ON pnpubid = p.oid
+        FROM run, pg_publication p JOIN {schemas} ON pnpubid = p.oid
         WHERE is_new AND pnnspid = schema
       UNION SELECT pubname, format('the publication %I (which is given every new table)', pubname)
         FROM run, pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
@@ -49,7 +50,7 @@ final class Recipients {
         Sql.list(
                 connection,
                 row -> new Recipient(row.getString(1), row.getString(2)),
-                UNASKED,
+                UNASKED.replace("{schemas}", Publication.ofSchemas(connection)),
                 SchemaNames.quote(layout.schema()),
                 tablesAreNew)
             .stream()

@@ -5,7 +5,6 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Retry;
-import io.ledgerwatch.jdbc.JournalVariant;
 import io.ledgerwatch.postgresql.client.FoundTable;
 import io.ledgerwatch.postgresql.client.Inventory;
 import io.ledgerwatch.postgresql.client.Members;
@@ -19,6 +18,7 @@ import io.ledgerwatch.postgresql.client.Rehearsal;
 import io.ledgerwatch.postgresql.client.Room;
 import io.ledgerwatch.postgresql.client.RunRows;
 import io.ledgerwatch.postgresql.client.SchemaNames;
+import io.ledgerwatch.postgresql.client.TriggerJournal;
 import io.ledgerwatch.postgresql.history.FileListing;
 import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.postgresql.history.SlotGuard;
@@ -90,14 +90,7 @@ final class SchemaClaim implements AutoCloseable {
     layout.columns().requireMaker();
     Optional<PostgresSetup> setup = PostgresSetup.of(layout);
     ServerInfo facts = onPrimary(ServerInfo::on);
-    JournalVariant.advising(() -> facts.requireRelease(members.primary()));
-    facts
-        .undecodable()
-        .ifPresent(
-            need -> {
-              throw new IllegalArgumentException(
-                  "to read PostgreSQL's history, a run " + need + JournalVariant.ADVICE);
-            });
+    facts.requireFit(members.primary());
     members.servers().forEach(server -> requireFit(server, needs));
     options.all().writeEndpoint().ifPresent(this::requireLeadsHere);
     onPrimary(connection -> takeSchema(connection, needs));
@@ -109,14 +102,18 @@ final class SchemaClaim implements AutoCloseable {
               return true;
             });
       }
-      Retry.within(PATIENCE, "cannot make a replication slot", this::makeSlot);
+      if (!options.keepsJournal()) {
+        Retry.within(PATIENCE, "cannot make a replication slot", this::makeSlot);
+      }
     } catch (IllegalArgumentException e) {
       end((connection, mark) -> schema.drop(connection));
       throw e;
     }
     List<String> warnings =
         new ArrayList<>(facts.warnings(options, settings.style(), members.servers().size()));
-    if (!settings.owned() && "-1".equals(facts.settings().get("max_slot_wal_keep_size"))) {
+    if (!settings.owned()
+        && !options.keepsJournal()
+        && "-1".equals(facts.settings().get("max_slot_wal_keep_size"))) {
       warnings.add(
           ("max_slot_wal_keep_size is not set. If this run is killed, the server drops its slot %s"
                   + " by itself, unless the server stops at the same time: then run `ledgerwatch clean`")
@@ -127,7 +124,11 @@ final class SchemaClaim implements AutoCloseable {
 
   /** Leaves the tables, so that a finding can be looked up. */
   void release() {
-    end((connection, mark) -> schema.mark(connection, new Mark(false, mark.accounts())));
+    end(
+        (connection, mark) -> {
+          new TriggerJournal(layout).stop(connection);
+          schema.mark(connection, new Mark(false, mark.accounts()));
+        });
   }
 
   void remove() {
@@ -201,10 +202,16 @@ final class SchemaClaim implements AutoCloseable {
     boolean hasSetup = layout.columns().setup().isPresent();
     // A throwaway cluster has run its setup as it formed, before it made its slots.
     if (!hasSetup || !settings.owned()) {
+      requireUnheld(connection);
+      new TriggerJournal(layout).drop(connection);
       if (hasSetup || new Inventory(layout).exists(connection)) {
         dropLastLedger(connection, hasSetup);
       }
       makeTables(connection);
+    }
+    if (options.keepsJournal()) {
+      new TriggerJournal(layout).drop(connection);
+      new TriggerJournal(layout).create(connection);
     }
     schema.mark(connection, new Mark(true, needs.accounts()));
     Sql.execute(connection, "COMMIT");
@@ -242,7 +249,7 @@ final class SchemaClaim implements AutoCloseable {
     if (!settings.owned()) {
       Publication.of(layout).drop(connection);
     }
-    new PostgresSchema(layout).create(connection);
+    new PostgresSchema(layout).create(connection, options);
     // An event trigger may have added the new tables to a publication.
     Recipients.requireMeant(connection, layout, options, tablesAreNew);
     if (rows.any(connection)) {

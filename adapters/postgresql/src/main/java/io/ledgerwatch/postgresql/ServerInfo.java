@@ -3,9 +3,9 @@ package io.ledgerwatch.postgresql;
 import io.ledgerwatch.api.MemberInfo;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.kit.Release;
+import io.ledgerwatch.jdbc.JournalVariant;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
-import io.ledgerwatch.postgresql.cluster.LocalPostgres;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -68,10 +68,28 @@ record ServerInfo(Map<String, String> settings, String release, boolean mayRepli
         });
   }
 
+  /** Refuses a primary whose history cannot be had in the way that the plan has chosen. */
+  void requireFit(PostgresServer server) {
+    if (server.options().keepsJournal()) {
+      requireRelease(server);
+      return;
+    }
+    JournalVariant.advising(
+        () -> {
+          requireRelease(server);
+          undecodable()
+              .ifPresent(
+                  need -> {
+                    throw new IllegalArgumentException(
+                        "to read PostgreSQL's history, a run " + need);
+                  });
+        });
+  }
+
   void requireRelease(PostgresServer server) {
     Release.in(release + ".0")
         .orElseThrow()
-        .require(LocalPostgres.LOWEST, "PostgreSQL at " + server.endpoint());
+        .require(server.options().lowestRelease(), "PostgreSQL at " + server.endpoint());
   }
 
   /** Why this server's WAL cannot be decoded, if it cannot. */

@@ -19,7 +19,7 @@ import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import io.ledgerwatch.testing.KnownIssue;
-import io.ledgerwatch.testing.Postgresql18;
+import io.ledgerwatch.testing.OtherPostgresql;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -48,7 +48,7 @@ class Release18Test {
 
   @BeforeAll
   static void start() throws Exception {
-    cluster = new TestCluster(dir, "ledgerwatch/", Map.of(), Postgresql18.bin() + "/postgres");
+    cluster = new TestCluster(dir, "ledgerwatch/", Map.of(), OtherPostgresql.bin(18) + "/postgres");
     primary = cluster.asSuperuser(0);
     subscriber = cluster.asSuperuser(TestCluster.SUBSCRIBER);
     ADAPTER.claim(cluster.settings, NEEDS);

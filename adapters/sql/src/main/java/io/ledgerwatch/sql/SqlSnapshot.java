@@ -72,6 +72,11 @@ public final class SqlSnapshot implements Snapshots.Snapshot {
     return isPrefix;
   }
 
+  /** Any other question, on the snapshot's connection. */
+  public <T> CompletableFuture<T> ask(Connections.Work<T> question) {
+    return threads.call(() -> use(question));
+  }
+
   @Override
   public CompletableFuture<Rows> read(long[] keys) {
     return threads.call(() -> use(connection -> reads.read(connection, keys)));

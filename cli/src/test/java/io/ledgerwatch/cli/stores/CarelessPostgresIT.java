@@ -4,7 +4,7 @@ import static io.ledgerwatch.cli.stores.SharedPostgres.SUBSCRIBER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.ledgerwatch.testing.Postgresql18;
+import io.ledgerwatch.testing.OtherPostgresql;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -76,7 +76,7 @@ class CarelessPostgresIT {
 
   @Test
   void nothingElseChangesOnRelease18() throws Exception {
-    cluster = new SharedPostgres(servers, Postgresql18.bin());
+    cluster = new SharedPostgres(servers, OtherPostgresql.bin(18));
     nothingElseChanges();
   }
 

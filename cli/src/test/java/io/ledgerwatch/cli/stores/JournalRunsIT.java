@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.ledgerwatch.api.Keys;
-import io.ledgerwatch.testing.KnownIssue;
+import io.ledgerwatch.testing.OtherPostgresql;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -26,12 +26,12 @@ import tools.jackson.databind.JsonNode;
 
 /** Whole runs whose history is a journal. Each finding is held against the servers' own tables. */
 class JournalRunsIT {
-  private static final String NEWEST = "SELECT max(id) FROM ledgerwatch.cut";
 
   @TempDir Path dir;
   private OrdinaryLogin servers;
   private Visitor visitor;
   private String chosen;
+  private String cuts;
 
   @AfterEach
   void stop() throws Exception {
@@ -61,24 +61,52 @@ class JournalRunsIT {
   void aLoginThatCannotReadTheWalIsRefusedUntilThePlanChoosesTheJournal() throws Exception {
     start("postgresql", "postgresql");
     assertThat(visitor.refusals()).allMatch(said -> said.contains("store.options.journal = true"));
-    visitor.run("store.options.journal=true").expect(0);
+    visitor.doctor(0, chosen);
+    visitor.run(chosen).expect(0);
   }
 
   @Test
-  @KnownIssue(
-      value = "clean without the journal option takes a journal's tables for the user's",
-      failsWith = "6 tables are left.*Nothing of Ledgerwatch's is left.*they are yours")
-  void cleanWithoutTheJournalOptionDoesNotSayThatAJournalsTablesAreGone() throws Exception {
+  void cleanWithoutTheJournalOptionRemovesAJournalsTables() throws Exception {
     start("postgresql", "postgresql");
-    visitor.run("store.options.journal=true").expect(0);
+    visitor.run(chosen).expect(0);
 
-    String said = visitor.clean();
+    assertThat(visitor.clean()).contains("Nothing of Ledgerwatch's is left").doesNotContain("stay");
+    assertThat(servers.sql(PRIMARY, "SELECT 1 FROM pg_namespace WHERE nspname = 'ledgerwatch'"))
+        .isEmpty();
+  }
 
-    long left =
-        servers.number(PRIMARY, "SELECT count(*) FROM pg_tables WHERE schemaname = 'ledgerwatch'");
-    assertThat(left > 0 && said.contains("Nothing of Ledgerwatch's is left"))
-        .as("%d tables are left, and clean said: %s", left, said)
-        .isFalse();
+  @Test
+  void aJournalThatAPublicationWouldSendOnIsRefused() throws Exception {
+    start("postgresql", "postgresql");
+    servers.sql(PRIMARY, "CREATE PUBLICATION everything FOR ALL TABLES");
+
+    assertThat(visitor.doctor(2, chosen, "store.options.downstream=everything"))
+        .contains("the publication everything would send the journal's tables on");
+  }
+
+  @Test
+  void triggersNameAWriteByHandThatIsUndoneAtOnce() throws Exception {
+    start("postgresql", "postgresql");
+    try (Program run = visitor.loadedRun(chosen)) {
+      String edit = "UPDATE ledgerwatch.account SET balance = balance + %d WHERE id = 321";
+      servers.sql(
+          PRIMARY,
+          "DO 'BEGIN %s; COMMIT; %s; END'".formatted(edit.formatted(7), edit.formatted(-7)));
+      run.expect(1);
+      JsonNode finding = visitor.report().at("/violations/0");
+      assertThat(finding.get("kind").asString()).as(run.output()).isEqualTo("stray-write");
+      assertThat(moves(lines(PRIMARY).get(finding.get("first_bad_commit").asLong())))
+          .isEqualTo(Map.of(321L, 7L));
+    }
+  }
+
+  @Test
+  void aThrowawayPostgresql12PassesWithASpellingWhileItsPrimaryIsKilled() throws Exception {
+    String binary = "store.options.binary=" + OtherPostgresql.bin(12).resolve("postgres");
+    try (Run run =
+        Run.light(dir, "journal-faults.toml", binary, "ingredients.use=['savepoints', 'vacuum']")) {
+      assertThat(run.expectPass().get("faults")).hasSize(3);
+    }
   }
 
   @Test
@@ -88,14 +116,10 @@ class JournalRunsIT {
         .contains("Access denied", "store.options.journal = true");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"postgresql", "mariadb"})
-  void aThrowawayClusterPassesWhileItsPrimaryIsKilled(String kind) throws Exception {
-    Program.assumeInstalled(kind.equals("postgresql") ? "pg_config" : "mariadb-install-db");
-    String[] settings =
-        kind.equals("postgresql")
-            ? new String[0]
-            : new String[] {"store.kind=mariadb", "store.options.replication=semi-sync"};
+  @Test
+  void aThrowawayMariadbPassesWhileItsPrimaryIsKilled() throws Exception {
+    Program.assumeInstalled("mariadb-install-db");
+    String[] settings = {"store.kind=mariadb", "store.options.replication=semi-sync"};
     try (Run run = Run.light(dir, "journal-faults.toml", settings)) {
       JsonNode report = run.expectPass();
       assertThat(report.get("faults")).hasSize(3);
@@ -110,7 +134,7 @@ class JournalRunsIT {
       throws Exception {
     start(dialect, "sql");
     try (Program run = visitor.loadedRun(chosen)) {
-      long before = servers.number(PRIMARY, NEWEST);
+      long before = servers.number(PRIMARY, "SELECT max(id) FROM " + cuts);
       servers.sql(PRIMARY, "UPDATE ledgerwatch.account SET balance = balance + 7 WHERE id = 321");
       long after =
           servers.number(
@@ -127,7 +151,7 @@ class JournalRunsIT {
   @ParameterizedTest
   @ValueSource(strings = {"postgresql", "mariadb"})
   void aLostUpdateIsBlamedOnTheFirstCommitThatChangedTheTotal(String dialect) throws Exception {
-    start(dialect, "sql");
+    start(dialect, dialect);
     visitor
         .run(
             chosen,
@@ -153,7 +177,7 @@ class JournalRunsIT {
   @ValueSource(strings = {"postgresql", "mariadb"})
   void anAsynchronousFailoverIsBlamedOnTheFirstTransferThatOnlyTheOldPrimaryHas(String dialect)
       throws Exception {
-    start(dialect, "sql");
+    start(dialect, dialect);
     try (Program run = visitor.loadedRun(chosen)) {
       leaveTheReplicaBehind();
       servers.failOver();
@@ -175,24 +199,24 @@ class JournalRunsIT {
 
   private void leaveTheReplicaBehind() throws SQLException {
     servers.stopReplicating();
-    long stopped = servers.number(PRIMARY, NEWEST);
+    long stopped = servers.number(PRIMARY, "SELECT max(id) FROM " + cuts);
     await()
         .atMost(Duration.ofMinutes(1))
-        .until(() -> servers.number(PRIMARY, NEWEST) > stopped + 100);
+        .until(() -> servers.number(PRIMARY, "SELECT max(id) FROM " + cuts) > stopped + 100);
   }
 
   private void start(String dialect, String kind) throws Exception {
     servers = new OrdinaryLogin(dir, dialect);
     servers.start();
     visitor = servers.visitor(Files.createDirectory(dir.resolve("visitor")), kind);
-    chosen = "store.options.dialect=" + dialect;
+    chosen = kind.equals("sql") ? "store.options.dialect=" + dialect : "store.options.journal=true";
+    cuts = kind.equals("postgresql") ? "ledgerwatch.ledgerwatch_cut" : "ledgerwatch.cut";
   }
 
   /** The lines that a server's table of cuts still has, by their positions. */
   private NavigableMap<Long, String> lines(int server) throws SQLException {
     NavigableMap<Long, String> lines = new TreeMap<>();
-    for (String cut :
-        servers.sql(server, "SELECT concat(previous_id, ' ', body) FROM ledgerwatch.cut")) {
+    for (String cut : servers.sql(server, "SELECT concat(previous_id, ' ', body) FROM " + cuts)) {
       String[] words = cut.split("\\s", -1);
       IntStream.range(1, words.length)
           .forEach(line -> lines.put(Long.parseLong(words[0]) + line, words[line]));

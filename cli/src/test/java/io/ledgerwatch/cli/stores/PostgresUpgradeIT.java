@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.kit.Ports;
 import io.ledgerwatch.testing.KnownIssue;
-import io.ledgerwatch.testing.Postgresql18;
+import io.ledgerwatch.testing.OtherPostgresql;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,7 +44,9 @@ class PostgresUpgradeIT {
 
   private String shell(String commands) throws Exception {
     return folder
-        .start(List.of("sh", "-c", "PATH=\"$0:$PATH\"; " + commands, Postgresql18.bin().toString()))
+        .start(
+            List.of(
+                "sh", "-c", "PATH=\"$0:$PATH\"; " + commands, OtherPostgresql.bin(18).toString()))
         .expect(0);
   }
 }

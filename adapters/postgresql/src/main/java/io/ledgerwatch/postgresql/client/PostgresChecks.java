@@ -24,7 +24,8 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
   private static final String SETTINGS =
       "SET LOCAL enable_seqscan = on; SET LOCAL enable_indexscan = on;"
           + " SET LOCAL enable_bitmapscan = on; SET LOCAL cursor_tuple_fraction = 1;"
-          + " SET LOCAL plan_cache_mode = auto; SET LOCAL client_connection_check_interval = '1s'";
+          + " SET LOCAL plan_cache_mode = auto;"
+          + " SELECT set_config(name, '1s', true) FROM pg_settings WHERE name = 'client_connection_check_interval'";
 
   /**
    * A table that the query has locked, and that is not as the snapshot has it. To an older
@@ -39,7 +40,8 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
         WHERE oid IS NULL OR (relkind IN ('r', 'm') AND relfilenode <> pg_relation_filenode(oid))
           OR (NOT relispartition AND pg_partition_root(oid) <> oid)
       UNION ALL SELECT inhparent::regclass::text FROM pg_inherits JOIN pg_class ON oid = inhrelid
-        WHERE inhparent IN (TABLE locked) AND relispartition AND NOT inhdetachpending
+        WHERE inhparent IN (TABLE locked) AND relispartition
+          AND to_jsonb(pg_inherits) -> 'inhdetachpending' IS DISTINCT FROM 'true'
           AND pg_partition_root(oid) IS DISTINCT FROM pg_partition_root(inhparent)""";
 
   /** The class of errors about values, which planning can meet in a check that is valid. */
@@ -54,6 +56,9 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
 
   @Override
   public void prepare(Connection connection, CheckQuery query) throws SQLException {
+    if (connection.getMetaData().getDatabaseMajorVersion() < 14) {
+      throw new IllegalArgumentException("a check needs PostgreSQL 14 or later");
+    }
     new PostgresSchema(layout).begin(connection);
     try {
       function().make(connection);

@@ -2,6 +2,7 @@ package io.ledgerwatch.postgresql.client;
 
 import io.ledgerwatch.api.kit.LogFolder;
 import io.ledgerwatch.api.kit.Options;
+import io.ledgerwatch.api.kit.Release;
 import io.ledgerwatch.jdbc.JournalOptions;
 import io.ledgerwatch.jdbc.JournalVariant;
 import java.util.List;
@@ -139,6 +140,12 @@ public record PostgresOptions(
   /** Whether the history is a journal in tables, so that the run has no slot and no publication. */
   public boolean keepsJournal() {
     return JournalVariant.isOn(all);
+  }
+
+  /** The oldest release that has all that these options need. */
+  public Release lowestRelease() {
+    boolean decodes = !keepsJournal() || manager().isPresent() || !subscriber().equals("none");
+    return new Release(decodes ? 15 : all.text("setup").isPresent() ? 14 : 12, 0, 0);
   }
 
   /** How a throwaway cluster feeds its subscriber. */

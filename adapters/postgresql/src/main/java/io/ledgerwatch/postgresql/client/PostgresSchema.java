@@ -46,27 +46,29 @@ public record PostgresSchema(SchemaNames layout) {
   }
 
   /** Runs the plan's setup if it has not run, and makes whatever is then missing. */
-  public void create(Connection connection) throws SQLException {
+  public void create(Connection connection, PostgresOptions options) throws SQLException {
     Optional<PostgresSetup> setup = PostgresSetup.of(layout);
     if (setup.isPresent() && !new Inventory(layout).exists(connection)) {
       createSchema(connection);
       Sql.execute(connection, Write.createProcedure(layout));
       setup.get().run(connection);
     }
-    createMissing(connection);
+    createMissing(connection, options);
   }
 
-  private void createMissing(Connection connection) throws SQLException {
+  private void createMissing(Connection connection, PostgresOptions options) throws SQLException {
     createTables(connection);
     Sql.execute(connection, Write.createProcedure(layout));
-    Publication.of(layout).publish(connection, layout, false);
+    if (!options.keepsJournal() || !options.subscriber().equals("none")) {
+      Publication.of(layout).publish(connection, layout, false);
+    }
   }
 
   /** The same in mid-run. Only new tables are published here: others may have a past. */
-  public void mend(Connection connection) throws SQLException {
+  public void mend(Connection connection, PostgresOptions options) throws SQLException {
     for (SqlTable table : SqlTable.values()) {
       if (!layout.has(connection, table)) {
-        createMissing(connection);
+        createMissing(connection, options);
         return;
       }
     }
@@ -179,6 +181,7 @@ public record PostgresSchema(SchemaNames layout) {
    * @return as {@link RunRows#delete}
    */
   public List<String> drop(Connection connection) throws SQLException {
+    new TriggerJournal(layout).drop(connection);
     CheckFunction.drop(connection, layout);
     new Inventory(layout).drop(connection);
     Sql.execute(connection, "DROP PROCEDURE IF EXISTS " + Write.signature(layout));
@@ -255,7 +258,10 @@ public record PostgresSchema(SchemaNames layout) {
         return false;
       }
     }
-    String published = "SELECT 1 FROM pg_publication_namespace WHERE pnnspid = to_regnamespace(?)";
+    String published =
+        "SELECT 1 FROM "
+            + Publication.ofSchemas(connection)
+            + " WHERE pnnspid = to_regnamespace(?)";
     return rows.foreign(connection).isEmpty()
         && !(madeSchema(connection)
             && Sql.text(connection, published, SchemaNames.quote(layout.schema())).isPresent());

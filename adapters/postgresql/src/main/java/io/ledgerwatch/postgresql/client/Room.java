@@ -82,11 +82,12 @@ public record Room(int connections, int slots, int walSenders) {
   }
 
   public static Room neededOnPrimary(PostgresOptions options, Needs needs) {
-    return withHistory(
+    int connections =
         needs.workerNodes()
                 * (options.inFlight() * (options.transfersApart() ? 2 : 1) + WORKER_READS)
             + needs.auditors() * AUDITOR_ON_PRIMARY
-            + ONCE);
+            + ONCE;
+    return options.keepsJournal() ? new Room(connections + FEEDS, 0, 0) : withHistory(connections);
   }
 
   /** On a standby, or on a follower whose history is not read. */

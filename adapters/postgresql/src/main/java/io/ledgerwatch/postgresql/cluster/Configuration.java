@@ -34,7 +34,6 @@ final class Configuration {
       max_replication_slots = 40
       shared_buffers = 512MB
       max_wal_size = 4GB
-      wal_keep_size = 256MB
       log_line_prefix = '%m [%p] '
       log_timezone = UTC
       log_checkpoints = off
@@ -47,7 +46,6 @@ final class Configuration {
       autovacuum_analyze_threshold = 2000000000
       # A server that is killed leaves nothing in /dev/shm.
       dynamic_shared_memory_type = mmap
-      min_dynamic_shared_memory = 16MB
       """;
 
   /** What Patroni sets by itself. */
@@ -96,20 +94,20 @@ final class Configuration {
   }
 
   /** {@code own} is what differs from one server to the next. */
-  static String of(Map<String, String> plan, Map<String, String> own) {
+  static String of(int release, Map<String, String> plan, Map<String, String> own) {
     Map<String, String> settings = new LinkedHashMap<>(plan);
 
     settings.put("ident_file", "/dev/null");
     settings.putAll(own);
     return settings.entrySet().stream()
         .map(each -> each.getKey() + " = '" + escaped(each.getValue()) + "'")
-        .collect(Collectors.joining("\n", DEFAULTS + WITHOUT_MANAGER, ""));
+        .collect(Collectors.joining("\n", defaults(release) + WITHOUT_MANAGER, ""));
   }
 
   /** What a manager gives to every member. */
   static Map<String, String> shared(Map<String, String> plan) {
     Map<String, String> settings = new LinkedHashMap<>();
-    DEFAULTS
+    defaults(Integer.MAX_VALUE)
         .lines()
         .filter(line -> !line.startsWith("#"))
         .map(line -> line.replace("'", "").split(" = ", 2))
@@ -127,6 +125,12 @@ final class Configuration {
             layout.database().equals("postgres") ? "" : "CREATE DATABASE " + database + "\n",
             database,
             new LedgerRole(layout).statements(PostgresServer.DEFAULT_USER));
+  }
+
+  private static String defaults(int release) {
+    return DEFAULTS
+        + (release >= 13 ? "wal_keep_size = 256MB\n" : "wal_keep_segments = 16\n")
+        + (release >= 14 ? "min_dynamic_shared_memory = 16MB\n" : "");
   }
 
   private static String escaped(String value) {

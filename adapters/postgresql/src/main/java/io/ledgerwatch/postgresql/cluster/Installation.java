@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ledgerwatch.api.kit.Confinement;
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.api.kit.Release;
+import io.ledgerwatch.jdbc.JournalVariant;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import java.io.File;
 import java.io.IOException;
@@ -89,8 +90,14 @@ record Installation(Path bin) {
     return "patroni=" + word(Patroni.program().toString()) + "\n";
   }
 
-  void requireRelease() {
-    release().require(LocalPostgres.LOWEST, bin.resolve("postgres").toString());
+  void requireRelease(PostgresOptions options) {
+    Runnable check =
+        () -> release().require(options.lowestRelease(), bin.resolve("postgres").toString());
+    if (options.keepsJournal()) {
+      check.run();
+    } else {
+      JournalVariant.advising(check);
+    }
   }
 
   Release release() {
@@ -151,6 +158,7 @@ record Installation(Path bin) {
         "\n",
         "unset $(env | sed -n 's/^\\(PG[A-Z_]*\\)=.*/\\1/p')",
         "bin=" + word(bin.toString()),
+        "release=" + release().major(),
         "unprivileged() { exec " + String.join(" ", AS_NOBODY) + " " + tied + " \"$@\"; }",
         "own() { " + (root ? "chown -R 65534:65534 \"$1\"" : ":") + "; }",
         // The run's folder may lie under a private one, so nobody gets its two as descriptors.

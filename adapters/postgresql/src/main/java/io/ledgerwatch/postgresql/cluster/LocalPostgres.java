@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Three members and a subscriber on loopback. The first member is the first primary. */
 public final class LocalPostgres implements ConfigurableCluster {
-  public static final Release LOWEST = new Release(15, 0, 0);
+
   private static final int MEMBERS = 3;
 
   /** A server is started before the control folder is written, which {@code initialize} does. */
@@ -52,7 +52,7 @@ public final class LocalPostgres implements ConfigurableCluster {
     }
     Configuration.requireAllowed(settings.settings(), options.manager());
     Installation installation = Installation.find(options);
-    installation.requireRelease();
+    installation.requireRelease(options);
     installation.requireReach();
     installation.requireValid(settings.settings());
     options.manager().ifPresent(Patroni::validate);
@@ -191,10 +191,11 @@ public final class LocalPostgres implements ConfigurableCluster {
         (patroni == null ? "" : Installation.patroniEnvironment())
             + installation.environment(
                 List.of(folder.folder().toString(), Integer.toString(gatePort), holds)));
+    int release = installation.release().major();
     List<ManagedServer> members = new ArrayList<>();
     Subscriber subscriber = null;
     for (ManagedServer.Place place : places) {
-      ManagedServer node = new ManagedServer(place, folder, settings);
+      ManagedServer node = new ManagedServer(place, release, folder, settings);
       boolean member = members.size() < MEMBERS;
       folder.write(place.name() + ".sql", Configuration.firstStatements(layout));
       if (member) {

@@ -10,6 +10,7 @@ import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.sql.Sql;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -22,10 +23,13 @@ final class ManagedServer {
       SELECT EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming'),
         current_setting('primary_conninfo') = '' AND NOT EXISTS (SELECT FROM pg_stat_wal_receiver)
           AND EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
-            AND wait_event = 'RecoveryRetrieveRetryInterval'),
+            AND wait_event = ?),
         current_setting('primary_conninfo')""";
 
+  private static final Duration RESTART = Duration.ofSeconds(5);
+
   private final Place place;
+  private final int release;
   private final Control control;
   private final Map<String, String> planSettings;
   private final PostgresServer asSuperuser;
@@ -33,6 +37,7 @@ final class ManagedServer {
   private final int clientPort;
   private int generation = 1;
   private String conninfo = "";
+  private long redirectedAt = System.nanoTime();
 
   /**
    * Where a server lives.
@@ -48,7 +53,8 @@ final class ManagedServer {
    */
   record State(Position at, boolean streaming, boolean settled, String conninfo) {}
 
-  ManagedServer(Place place, Control control, StoreSettings settings) {
+  ManagedServer(Place place, int release, Control control, StoreSettings settings) {
+    this.release = release;
     this.place = place;
     this.control = control;
     planSettings = settings.settings();
@@ -130,11 +136,13 @@ final class ManagedServer {
 
   /** Makes it a standby of this primary, or of nobody. A running server needs {@link #reload}. */
   synchronized void follow(@Nullable ManagedServer primary) {
+    String before = conninfo;
     conninfo =
         primary == null
             ? ""
             : "host=127.0.0.1 port=%d user=%s sslmode=disable"
                 .formatted(primary.front(), PostgresServer.DEFAULT_USER);
+    redirectedAt = before.equals(conninfo) ? redirectedAt : System.nanoTime();
     configure(Map.of("primary_conninfo", conninfo, "primary_slot_name", slot()));
     order(
         primary == null
@@ -150,6 +158,11 @@ final class ManagedServer {
     }
   }
 
+  /** Release 12 takes another primary only as it starts, so its script restarts it for that. */
+  synchronized boolean mayBeRestarting() {
+    return release < 13 && System.nanoTime() - redirectedAt < RESTART.toNanos();
+  }
+
   private synchronized String conninfo() {
     return conninfo;
   }
@@ -162,7 +175,8 @@ final class ManagedServer {
           return Sql.list(
                   connection,
                   row -> new State(at, row.getBoolean(1), row.getBoolean(2), row.getString(3)),
-                  STATE)
+                  STATE,
+                  release >= 13 ? "RecoveryRetrieveRetryInterval" : "RecoveryWalStream")
               .get(0);
         });
   }
@@ -171,7 +185,7 @@ final class ManagedServer {
     Map<String, String> own = new HashMap<>(more);
     own.put("port", Integer.toString(place.port));
     own.put("cluster_name", place.name);
-    control.write(place.name + ".conf", Configuration.of(planSettings, own));
+    control.write(place.name + ".conf", Configuration.of(release, planSettings, own));
   }
 
   /** Tells its script what to do when it has no current data. */

@@ -200,11 +200,17 @@ final class PostgresOperator implements Operator {
     while (System.nanoTime() - deadline < 0 && !Thread.currentThread().isInterrupted()) {
       Map<ManagedServer, State> now = new LinkedHashMap<>();
       for (ManagedServer voter : voters) {
-        State state = voter.state().orElseThrow(() -> unsettled(voter.name() + " went silent"));
-        voter.reload(state);
-        now.put(voter, state);
+        Optional<State> state = voter.state();
+        if (state.isPresent()) {
+          voter.reload(state.get());
+          now.put(voter, state.get());
+        } else if (!voter.mayBeRestarting()) {
+          throw unsettled(voter.name() + " went silent");
+        }
       }
-      if (now.equals(last) && now.values().stream().allMatch(State::settled)) {
+      if (now.size() == voters.size()
+          && now.equals(last)
+          && now.values().stream().allMatch(State::settled)) {
         return now;
       }
       last = now;

@@ -24,8 +24,7 @@ final class RunningCluster {
   private final List<ManagedServer> members;
   private final @Nullable Subscriber subscriber;
   private final SchemaNames layout;
-  private final boolean keepsSubscriberSlot;
-  private final boolean keepsJournal;
+  private final PostgresOptions options;
   private final Operator operator;
 
   /** Chores can take seconds, and must not hold an election up. Each server has one at a time. */
@@ -44,8 +43,7 @@ final class RunningCluster {
     this.members = members;
     this.subscriber = subscriber;
     layout = members.get(0).asRun().layout();
-    keepsSubscriberSlot = options.keepsSubscriberSlot();
-    keepsJournal = options.keepsJournal();
+    this.options = options;
     operator = operatorOf.apply(this::ready);
   }
 
@@ -102,24 +100,23 @@ final class RunningCluster {
         .run(
             PostgresServer.USUAL,
             connection -> {
-              if (keepsJournal) {
-                return; // Its claim makes its tables, and it reads no slot.
-              }
               if (isNew) {
                 PostgresSchema schema = new PostgresSchema(layout);
                 schema.begin(connection);
                 Sql.execute(
                     connection, "GRANT CREATE ON SCHEMA public TO " + PostgresServer.DEFAULT_USER);
                 Sql.execute(connection, "SET LOCAL ROLE " + PostgresServer.DEFAULT_USER);
-                schema.create(connection);
+                schema.create(connection, options);
                 Sql.execute(connection, "SET LOCAL synchronous_commit = local; COMMIT");
               }
-              Slot.of(layout).ensure(connection);
+              if (!options.keepsJournal()) {
+                Slot.of(layout).ensure(connection);
+              }
               Subscriber fed = subscriber;
               // A new slot lacks commits that the subscriber may not have yet.
               if (fed != null
                   && Subscriber.SLOT.ensure(connection)
-                  && keepsSubscriberSlot
+                  && options.keepsSubscriberSlot()
                   && !isNew) {
                 fed.node().discardData();
                 fed.create();

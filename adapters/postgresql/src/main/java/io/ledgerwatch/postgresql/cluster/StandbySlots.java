@@ -3,6 +3,7 @@ package io.ledgerwatch.postgresql.cluster;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.sql.Sql;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -13,12 +14,14 @@ import java.util.stream.Collectors;
  */
 record StandbySlots(List<Slot> slots) {
   static StandbySlots of(PostgresServer server) {
-    if (server.options().keepsJournal()) {
-      return new StandbySlots(List.of());
+    List<Slot> slots = new ArrayList<>();
+    if (!server.options().keepsJournal()) {
+      slots.add(Slot.of(server.layout()));
     }
-    Slot run = Slot.of(server.layout());
-    return new StandbySlots(
-        server.options().keepsSubscriberSlot() ? List.of(run, Subscriber.SLOT) : List.of(run));
+    if (server.options().keepsSubscriberSlot()) {
+      slots.add(Subscriber.SLOT);
+    }
+    return new StandbySlots(slots);
   }
 
   /** One a line. */

@@ -8,8 +8,8 @@
 control=$1 name=$2 home=$3
 data=$home/data next=$home/next
 server=''
-bin='' here='' shared='' patroni=''
-# It sets bin, and here and shared, which are the two folders as the server reaches them.
+bin='' release='' here='' shared='' patroni=''
+# It sets bin, release, and here and shared, which are the two folders as the server reaches them.
 # It defines own, and two functions that replace their shell: unprivileged and gate.
 # shellcheck source=/dev/null
 . "$control/environment.sh"
@@ -46,7 +46,7 @@ stop() {
 }
 
 create() {
-  run "$bin/initdb" --no-sync --no-instructions -D "$here/next" -U admin -A reject -E UTF8 \
+  run "$bin/initdb" --no-sync -D "$here/next" -U admin -A reject -E UTF8 \
     --locale=C >/dev/null || return
   {
     cat "$control/$name.sql"
@@ -65,10 +65,13 @@ create() {
 # and the decoder's snapshots that they need, so that this member has them if it is promoted.
 clone() {
   primary="host=127.0.0.1 port=$port user=postgres sslmode=disable"
+  if ! grep -q . "$control/slots"; then # A run with a journal may have none.
+    run "$bin/pg_basebackup" --no-sync -c fast -d "$primary" -D "$here/next"
+    return
+  fi
   oldest=$(run "$bin/psql" -XAt -d "$primary dbname=postgres" -c "SELECT pg_walfile_name(
     min(restart_lsn)) FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary") &&
     run "$bin/pg_basebackup" --no-sync --no-manifest -c fast -d "$primary" -D "$here/next" || return
-  grep -q . "$control/slots" || return 0 # A run with a journal has no slot.
   while read -r slot; do
     mkdir "$next/pg_replslot/$slot" &&
       cp "$source/pg_replslot/$slot/state" "$next/pg_replslot/$slot/" || return
@@ -101,15 +104,23 @@ replace_data() {
   sync "$home"
 }
 
+# Release 12 reads which primary to follow only as it starts.
+upstream() { grep '^primary_conninfo' "$control/$name.conf"; }
+
 # A member always starts as a standby. Only an election makes it the primary.
 serve() {
   [ "$name" = subscriber ] || touch "$data/standby.signal"
   rm -f "$data/postmaster.pid"
   own "$data"
+  followed=$(upstream)
   unprivileged "$bin/postgres" -D "$here/data" --config-file="$shared/$name.conf" \
     --hba_file="$shared/logins.conf" &
   server=$!
   while serving && read_orders && [ "$generation" = "$held" ]; do
+    if [ "$release" -lt 13 ] && [ "$(upstream)" != "$followed" ]; then
+      failures=$((failures - 1))
+      break
+    fi
     sleep 0.1
   done
   stop

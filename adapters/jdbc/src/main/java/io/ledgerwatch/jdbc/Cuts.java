@@ -6,67 +6,38 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
- * The two tables that hold a run's history.
+ * The table that gives commits their positions, and so holds a run's history.
  *
- * <p>The table {@code journal} has a row for each commit that has no position yet. A transaction
- * inserts that row last, while it holds the lock of every row that it wrote. So if one transaction
- * overwrote another, or began after the other was acknowledged, it has the higher id, and whoever
- * sees it also sees the other. The ids may have gaps of any size.
- *
- * <p>A heartbeat moves all journal rows that it sees, in the order of their ids, into the table
- * {@code cut}. A row of that table has one line for each position above {@code previous_id} and
- * through {@code id}. The cut commits with the heartbeat, so neither a failover nor an unknown
- * outcome can separate the two, and the lock on the heartbeat's row keeps cuts in single file.
+ * <p>A heartbeat moves all commits that it sees in the {@link Journal} into this table. A row has
+ * one line for each position above {@code previous_id} and through {@code id}. The cut commits with
+ * the heartbeat, so neither a failover nor an unknown outcome can separate the two, and the lock on
+ * the heartbeat's row keeps cuts in single file.
  */
-record JournalHistory(JournalTables tables) {
+public record Cuts(String table) {
   private static final int COMMITS_PER_CUT_ROW = 256;
   private static final int COMMITS_PER_QUERY = 16_384;
 
   /** The positions that a server has: those above {@code start} and through {@code newest}. */
   record Extent(long start, long newest) {}
 
-  private record Entry(long id, String body) {}
-
   private record CutRow(long id, long previousId, String body) {}
 
   /** Gives the empty tables their first position. */
-  void begin(Connection connection) throws SQLException {
+  public void begin(Connection connection) throws SQLException {
     insertCut(connection, 0, List.of(RowImages.NO_ROWS));
   }
 
-  /** It must be the last statement of its transaction. */
-  void append(Connection connection, List<RowImages> rows) throws SQLException {
-    Sql.update(
-        connection, "INSERT INTO " + journal() + " (body) VALUES (?)", RowImages.encode(rows));
-  }
-
   /** Gives positions to the commits that are visible, and then to the heartbeat that calls this. */
-  void cut(Connection connection, List<RowImages> heartbeat) throws SQLException {
+  void cut(Connection connection, Journal journal, List<RowImages> heartbeat) throws SQLException {
     long newest = extent(connection).newest();
-    List<Entry> entries = entries(connection);
-    // A range or a list of ids could make the server wait for rows that are not committed yet.
-    try (PreparedStatement delete =
-        connection.prepareStatement("DELETE FROM " + journal() + " WHERE id = ?")) {
-      for (Entry entry : entries) {
-        delete.setLong(1, entry.id);
-        delete.addBatch();
-      }
-      if (!entries.isEmpty()) { // Some drivers refuse an empty batch.
-        delete.executeBatch();
-      }
-    }
-    List<String> lines =
-        Stream.concat(entries.stream().map(Entry::body), Stream.of(RowImages.encode(heartbeat)))
-            .toList();
+    List<String> lines = new ArrayList<>(journal.take(connection));
+    lines.add(RowImages.encode(heartbeat));
     for (int from = 0; from < lines.size(); from += COMMITS_PER_CUT_ROW) {
       insertCut(
           connection,
@@ -75,25 +46,16 @@ record JournalHistory(JournalTables tables) {
     }
   }
 
-  /** For each row, the net change by the visible commits that have no position yet. */
-  NavigableMap<Long, RowImages> uncut(Connection connection) throws SQLException {
-    NavigableMap<Long, RowImages> net = new TreeMap<>();
-    for (Entry entry : entries(connection)) {
-      RowImages.decode(entry.body).forEach(row -> net.merge(row.key(), row, RowImages::followedBy));
-    }
-    return net;
-  }
-
   Extent extent(Connection connection) throws SQLException {
     String query =
         "SELECT previous_id, (SELECT max(id) FROM %s) FROM %1$s WHERE id = (SELECT min(id) FROM %1$s)"
-            .formatted(cuts());
+            .formatted(table);
     return Sql.list(connection, row -> new Extent(row.getLong(1), row.getLong(2)), query).stream()
         .findFirst()
         .orElseThrow(
             () ->
                 new StoreException(
-                    StoreException.Kind.UNAVAILABLE, "the table " + cuts() + " is empty"));
+                    StoreException.Kind.UNAVAILABLE, "the table " + table + " is empty"));
   }
 
   /** See {@link io.ledgerwatch.api.RowHistory#changes}. */
@@ -103,7 +65,7 @@ record JournalHistory(JournalTables tables) {
     BlockingStore.requireReached(extent(connection).newest(), through);
     String query =
         "SELECT id, previous_id, body FROM "
-            + cuts()
+            + table
             + " WHERE id > ? AND id < ? AND previous_id < ? ORDER BY id";
     long position = after;
     while (position < through) {
@@ -126,7 +88,7 @@ record JournalHistory(JournalTables tables) {
       if (position < end) {
         throw new StoreException(
             StoreException.Kind.COLLECTED,
-            "the table " + cuts() + " has no row for position " + (position + 1));
+            "the table " + table + " has no row for position " + (position + 1));
       }
       if (page.size() > 0) {
         pages.accept(page);
@@ -138,7 +100,7 @@ record JournalHistory(JournalTables tables) {
   void trim(Connection connection, long position) throws SQLException {
     Sql.update(
         connection,
-        "DELETE FROM " + cuts() + " WHERE id < ?",
+        "DELETE FROM " + table + " WHERE id < ?",
         Math.min(position, extent(connection).newest()));
   }
 
@@ -158,34 +120,18 @@ record JournalHistory(JournalTables tables) {
     } catch (IllegalArgumentException e) {
       throw new StoreException(
           StoreException.Kind.COLLECTED,
-          "row %d of the table %s is damaged: %s".formatted(cut.id, cuts(), e.getMessage()),
+          "row %d of the table %s is damaged: %s".formatted(cut.id, table, e.getMessage()),
           e);
     }
-  }
-
-  /** One statement reads them all, so that they come from one snapshot. */
-  private List<Entry> entries(Connection connection) throws SQLException {
-    return Sql.list(
-        connection,
-        row -> new Entry(row.getLong(1), row.getString(2)),
-        "SELECT id, body FROM " + journal() + " ORDER BY id");
   }
 
   private void insertCut(Connection connection, long previous, List<String> lines)
       throws SQLException {
     Sql.update(
         connection,
-        "INSERT INTO " + cuts() + " (id, previous_id, body) VALUES (?, ?, ?)",
+        "INSERT INTO " + table + " (id, previous_id, body) VALUES (?, ?, ?)",
         previous + lines.size(),
         previous,
         String.join("\n", lines));
-  }
-
-  private String journal() {
-    return tables.name(JournalTables.JOURNAL);
-  }
-
-  private String cuts() {
-    return tables.name(JournalTables.CUT);
   }
 }

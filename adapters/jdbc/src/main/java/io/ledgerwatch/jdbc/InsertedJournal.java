@@ -1,0 +1,63 @@
+package io.ledgerwatch.jdbc;
+
+import io.ledgerwatch.sql.Sql;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/** A journal in which each transaction inserts one row of its own. That takes no trigger. */
+record InsertedJournal(JournalTables tables) implements Journal {
+  private record Entry(long id, String body) {}
+
+  @Override
+  public void append(Connection connection, List<RowImages> writes) throws SQLException {
+    insert(connection, RowImages.encode(writes));
+  }
+
+  void insert(Connection connection, String body) throws SQLException {
+    Sql.update(connection, "INSERT INTO " + name() + " (body) VALUES (?)", body);
+  }
+
+  @Override
+  public List<String> take(Connection connection) throws SQLException {
+    List<Entry> entries = entries(connection);
+    // A range or a list of ids could make the server wait for rows that are not committed yet.
+    try (PreparedStatement delete =
+        connection.prepareStatement("DELETE FROM " + name() + " WHERE id = ?")) {
+      for (Entry entry : entries) {
+        delete.setLong(1, entry.id);
+        delete.addBatch();
+      }
+      if (!entries.isEmpty()) { // Some drivers refuse an empty batch.
+        delete.executeBatch();
+      }
+    }
+    return entries.stream().map(Entry::body).toList();
+  }
+
+  @Override
+  public List<RowImages> changes(Connection connection, LongPredicate keys) throws SQLException {
+    return bodies(connection).stream()
+        .flatMap(body -> RowImages.decode(body).stream())
+        .filter(row -> keys.test(row.key()))
+        .toList();
+  }
+
+  List<String> bodies(Connection connection) throws SQLException {
+    return entries(connection).stream().map(Entry::body).toList();
+  }
+
+  /** One statement reads them all, so that they come from one snapshot. */
+  private List<Entry> entries(Connection connection) throws SQLException {
+    return Sql.list(
+        connection,
+        row -> new Entry(row.getLong(1), row.getString(2)),
+        "SELECT id, body FROM " + name() + " ORDER BY id");
+  }
+
+  private String name() {
+    return tables.name(JournalTables.JOURNAL);
+  }
+}

@@ -1,0 +1,26 @@
+package io.ledgerwatch.jdbc;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/**
+ * The table that lists the commits which have no position yet. A commit is listed in its own
+ * transaction, under an id that is drawn while it holds the lock of every row that it wrote. So if
+ * one transaction overwrote another, or began after the other was acknowledged, it has the higher
+ * id, and whoever sees it also sees the other. The ids may have gaps of any size.
+ */
+public interface Journal {
+  /** Lists the open transaction's writes, unless the database does. It is its last statement. */
+  void append(Connection connection, List<RowImages> writes) throws SQLException;
+
+  /**
+   * Deletes the commits that the open transaction can see, apart from its own, and gives each as a
+   * line of {@link RowImages#encode}, in the order of their ids.
+   */
+  List<String> take(Connection connection) throws SQLException;
+
+  /** What the visible commits have done to some rows, in the order of their ids. */
+  List<RowImages> changes(Connection connection, LongPredicate keys) throws SQLException;
+}

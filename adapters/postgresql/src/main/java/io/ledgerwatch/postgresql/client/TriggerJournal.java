@@ -1,0 +1,197 @@
+package io.ledgerwatch.postgresql.client;
+
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.jdbc.Cuts;
+import io.ledgerwatch.jdbc.DialectFile;
+import io.ledgerwatch.jdbc.Journal;
+import io.ledgerwatch.jdbc.JournalTables;
+import io.ledgerwatch.jdbc.RowImages;
+import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlTable;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A journal that triggers keep, with one row for each changed row. It has what the server really
+ * replaced and stored, whoever wrote it and however, and it takes no lock before the write. A
+ * commit's id is the highest of its rows', which is drawn after its last write.
+ */
+public record TriggerJournal(SchemaNames layout) implements Journal {
+  /** The rows that a session writes after this are in no journal row. */
+  public static final String FILLING = "SET ledgerwatch.filling = on";
+
+  /**
+   * It has no index, as it is only ever read whole. Truncating its empty pages would take a lock
+   * that ends the standbys' snapshots.
+   */
+  private static final String TABLES =
+      """
+      CREATE TABLE %1$s (id bigint GENERATED ALWAYS AS IDENTITY, xid bigint DEFAULT txid_current(),
+        kind smallint, row_id bigint, before text, after text) WITH (vacuum_truncate = false);
+      ALTER TABLE %1$s REPLICA IDENTITY FULL;
+      CREATE TABLE %2$s (id bigint PRIMARY KEY, previous_id bigint NOT NULL, body text NOT NULL)
+        WITH (vacuum_truncate = false);
+      ALTER TABLE %2$s ALTER body SET STORAGE EXTERNAL;
+      COMMENT ON TABLE %1$s IS %3$s; COMMENT ON TABLE %2$s IS %3$s""";
+
+  /** It has the writer's rights, as a ledger's types and casts must never get the login's. */
+  private static final String LISTER =
+      """
+      BEGIN
+        IF OLD.%3$s = NEW.%3$s THEN
+          INSERT INTO %1$s (kind, row_id, before, after)
+            VALUES (%2$d, NEW.%3$s, coalesce(OLD.%4$s::text, 'NULL'), coalesce(NEW.%4$s::text, 'NULL'));
+          RETURN NULL;
+        END IF;
+        IF TG_OP <> 'INSERT' THEN
+          INSERT INTO %1$s (kind, row_id, before) VALUES (%2$d, OLD.%3$s, coalesce(OLD.%4$s::text, 'NULL'));
+        END IF;
+        IF TG_OP <> 'DELETE' THEN
+          INSERT INTO %1$s (kind, row_id, after) VALUES (%2$d, NEW.%3$s, coalesce(NEW.%4$s::text, 'NULL'));
+        END IF;
+        RETURN NULL;
+      END""";
+
+  private static final String TRIGGER =
+      """
+      CREATE FUNCTION %1$s() RETURNS trigger LANGUAGE plpgsql AS %2$s;
+      CREATE TRIGGER ledgerwatch_journal AFTER INSERT OR UPDATE OR DELETE ON %3$s FOR EACH ROW
+        WHEN (current_setting('ledgerwatch.filling', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION %1$s()""";
+
+  private static final String COLUMNS = "id, xid, kind, row_id, before, after";
+
+  private record Entry(long id, long xid, RowImages images) {}
+
+  /** The names have Ledgerwatch's in them, since a team's ledger may have a journal of its own. */
+  public JournalTables tables() {
+    return new JournalTables(
+        DialectFile.bundled("postgresql"),
+        layout.schema(),
+        table ->
+            SchemaNames.quote(layout.schema())
+                + (List.of(JournalTables.JOURNAL, JournalTables.CUT).contains(table)
+                    ? ".ledgerwatch_"
+                    : ".")
+                + table);
+  }
+
+  /** The three tables must be there. */
+  public void create(Connection connection) throws SQLException {
+    Sql.execute(
+        connection,
+        TABLES.formatted(journal(), cuts(), SchemaNames.literal(PostgresSchema.MADE_HERE)));
+    String published =
+        "SELECT quote_ident(pubname) FROM pg_publication_tables WHERE schemaname = ? AND tablename = 'ledgerwatch_cut'";
+    Optional<String> publication = Sql.text(connection, published, layout.schema());
+    if (publication.isPresent()) {
+      throw new IllegalArgumentException(
+          "the publication %s would send the journal's tables on, and a subscriber that lacks them would stop for good; have it name its tables one by one, or choose a store.options.database of its own"
+              .formatted(publication.get().replaceAll("\\p{Cntrl}", "?")));
+    }
+    for (SqlTable table : SqlTable.values()) {
+      String body =
+          LISTER.formatted(
+              journal(),
+              Keys.table(table.key(0)),
+              layout.quotedId(table),
+              layout.quotedColumn(table));
+      Sql.execute(
+          connection,
+          TRIGGER.formatted(lister(table), SchemaNames.literal(body), layout.name(table)));
+    }
+    new Cuts(cuts()).begin(connection);
+  }
+
+  /** Removes the triggers, and leaves the tables, so that a finding can be looked up. */
+  public void stop(Connection connection) throws SQLException {
+    if (exists(connection)) {
+      for (SqlTable table : SqlTable.values()) {
+        Sql.execute(connection, "DROP FUNCTION IF EXISTS " + lister(table) + "() CASCADE");
+      }
+    }
+  }
+
+  /** Removes all of it, if a run has made it. */
+  public void drop(Connection connection) throws SQLException {
+    if (exists(connection)) {
+      stop(connection);
+      Sql.execute(connection, "DROP TABLE IF EXISTS " + journal() + ", " + cuts());
+    }
+  }
+
+  @Override
+  public void append(Connection connection, List<RowImages> writes) {
+    // The triggers have listed them.
+  }
+
+  @Override
+  public List<String> take(Connection connection) throws SQLException {
+    long own = Long.parseLong(Sql.text(connection, "SELECT txid_current()").orElseThrow());
+    Map<Long, List<Entry>> commits = new HashMap<>();
+    for (Entry entry : entries(connection, "DELETE FROM " + journal() + " RETURNING " + COLUMNS)) {
+      commits.computeIfAbsent(entry.xid, any -> new ArrayList<>()).add(entry);
+    }
+    commits.remove(own);
+    return commits.values().stream()
+        .sorted(Comparator.comparingLong(commit -> commit.get(commit.size() - 1).id))
+        .map(commit -> RowImages.encode(RowImages.net(commit.stream().map(Entry::images).toList())))
+        .toList();
+  }
+
+  @Override
+  public List<RowImages> changes(Connection connection, LongPredicate keys) throws SQLException {
+    return entries(connection, "SELECT " + COLUMNS + " FROM " + journal()).stream()
+        .map(Entry::images)
+        .filter(row -> keys.test(row.key()))
+        .toList();
+  }
+
+  private static List<Entry> entries(Connection connection, String statement) throws SQLException {
+    List<Entry> entries = Sql.list(connection, TriggerJournal::entry, statement);
+    entries.sort(Comparator.comparingLong(Entry::id));
+    return entries;
+  }
+
+  private static Entry entry(ResultSet row) throws SQLException {
+    SqlTable table = SqlTable.of(Keys.of(row.getInt(3), 0));
+    return new Entry(
+        row.getLong(1),
+        row.getLong(2),
+        new RowImages(
+            table.key(row.getLong(4)),
+            value(table, row.getString(5)),
+            value(table, row.getString(6))));
+  }
+
+  private static byte @Nullable [] value(SqlTable table, @Nullable String text) {
+    return text == null ? null : table.read(text);
+  }
+
+  private boolean exists(Connection connection) throws SQLException {
+    String comment =
+        "SELECT obj_description(oid, 'pg_class') FROM pg_class WHERE relnamespace = to_regnamespace(?) AND relname = 'ledgerwatch_journal'";
+    return Sql.text(connection, comment, SchemaNames.quote(layout.schema()))
+        .equals(Optional.of(PostgresSchema.MADE_HERE));
+  }
+
+  private String journal() {
+    return SchemaNames.quote(layout.schema()) + ".ledgerwatch_journal";
+  }
+
+  private String cuts() {
+    return SchemaNames.quote(layout.schema()) + ".ledgerwatch_cut";
+  }
+
+  private String lister(SqlTable table) {
+    return SchemaNames.quote(layout.schema()) + ".ledgerwatch_list_" + table.label();
+  }
+}
