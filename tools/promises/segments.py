@@ -106,6 +106,8 @@ def _intent(numbers: Numbers) -> Intent:
     if not amount:
         amount, account, fee, back = (numbers.next() for _ in range(4))
         extras = Extras(account if fee else 0, fee, back)
+        if not fee and not back:
+            numbers.skip(2 * account)  # the further legs, which no scenario draws
     return Intent(source, target, amount, extras, numbers.at)
 
 

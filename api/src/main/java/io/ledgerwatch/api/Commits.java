@@ -111,6 +111,17 @@ public final class Commits {
             || members[transaction] == NO_MEMBER);
   }
 
+  /** Takes over all that is known of a part of the batch, whose transactions have these places. */
+  public void put(int[] places, Commits part) {
+    for (int i = 0; i < places.length; i++) {
+      set(places[i], part.status(i), part.version(i));
+      members[places[i]] = part.members[i];
+      heardAt[places[i]] = part.heardAt[i];
+      confined[places[i]] = part.confined[i];
+      early[places[i]] = part.early[i];
+    }
+  }
+
   public void set(int transaction, Status status, long version) {
     statuses[transaction] = status;
     versions[transaction] = version;

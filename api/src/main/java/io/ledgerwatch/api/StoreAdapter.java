@@ -24,6 +24,23 @@ public interface StoreAdapter {
     return false;
   }
 
+  /**
+   * Whether transfers may insert and delete rows among the accounts, as {@code load.holds} has them
+   * do. Such a write is conditional in every style. A follower's adapter is asked too.
+   */
+  default boolean takesHolds() {
+    return false;
+  }
+
+  /**
+   * Whether a transaction may have a {@link Transactions#isRead read}, as {@code
+   * load.shared_limits} needs. {@link #validate} should refuse {@link Needs#reads} for a cluster
+   * that cannot be serializable, or whose history may not have commits in their true order.
+   */
+  default boolean takesReads() {
+    return false;
+  }
+
   /** Whether its members' snapshots run a plan's checks: see {@link Snapshots.Snapshot#check}. */
   default boolean takesChecks() {
     return false;
@@ -188,6 +205,9 @@ public interface StoreAdapter {
    * @param workerNodes how many processes write, each with connections of its own
    * @param auditors how many processes read every copy
    * @param fees whether each transfer also pays a fee to a third account
+   * @param rows the most that one transaction reads and writes, with its receipt
+   * @param holds whether transfers insert and delete rows, which count among the {@code accounts}
+   * @param reads whether they depend on rows that they do not write
    */
   record Needs(
       long accounts,
@@ -196,7 +216,31 @@ public interface StoreAdapter {
       Duration history,
       int workerNodes,
       int auditors,
-      boolean fees) {
+      boolean fees,
+      int rows,
+      boolean holds,
+      boolean reads) {
+    /** With transfers between accounts alone. */
+    public Needs(
+        long accounts,
+        long rate,
+        Duration duration,
+        Duration history,
+        int workerNodes,
+        int auditors,
+        boolean fees) {
+      this(
+          accounts,
+          rate,
+          duration,
+          history,
+          workerNodes,
+          auditors,
+          fees,
+          fees ? 4 : 3,
+          false,
+          false);
+    }
 
     /** With no fees. */
     public Needs(
@@ -215,7 +259,8 @@ public interface StoreAdapter {
     }
 
     public Needs withAccounts(long other) {
-      return new Needs(other, rate, duration, history, workerNodes, auditors, fees);
+      return new Needs(
+          other, rate, duration, history, workerNodes, auditors, fees, rows, holds, reads);
     }
   }
 }

@@ -8,6 +8,8 @@ import java.util.List;
  * every write is conditional: the whole transaction commits only if none of its rows has changed
  * since it was read. A store may test that by the stamp or by the expected value, whichever it has.
  *
+ * <p>A write whose new value is the expected one is only a <i>read</i>: see {@link #isRead}.
+ *
  * @param ends for each transaction, the index after its last write
  * @param stamps for each write, the stamp from {@link LatestRows}
  * @param expected for each write, the value that was read; absent if there was no row
@@ -58,6 +60,23 @@ public record Transactions(
     stamps.add(read.stamps().get(row));
     expected.add(read.values(), row);
     values.add(value, 0, length);
+  }
+
+  /** Adds to the open transaction a row that it depends on, and leaves as it was read. */
+  public void read(long key, LatestRows read, int row) {
+    keys.add(key);
+    stamps.add(read.stamps().get(row));
+    expected.add(read.values(), row);
+    values.add(read.values(), row);
+  }
+
+  /**
+   * Whether an entry is a read. The transaction reads that row as an application would, and is
+   * refused unless the row is as expected. The row is not written, and shows in no history. Only an
+   * adapter that {@link StoreAdapter#takesReads} is sent one.
+   */
+  public boolean isRead(int write) {
+    return expected.same(write, values, write);
   }
 
   /** Adds to the open transaction a write that replaces an earlier write of this batch. */

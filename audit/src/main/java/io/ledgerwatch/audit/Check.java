@@ -14,5 +14,7 @@ public enum Check {
   /** The store's own total. */
   SUM,
   /** Questions that a copy is asked in several ways. */
-  STATEMENT
+  STATEMENT,
+  /** The limits that holds share. */
+  LIMIT
 }

@@ -26,6 +26,7 @@ public enum Kind {
   UNDONE_COMMIT("a committed row later went back to what it held before the commit"),
   WRONG_READ("a read gave an answer that the store itself contradicts"),
   DISPUTED_OUTCOME("the store told a worker one outcome, and the transfer's slot shows another"),
+  BROKEN_LIMIT("two holds exist at once, though the limit that they share covers only one"),
   FAILED_CHECK("a check of the plan gave rows"),
   WRONG_STATEMENT("two answers in one transaction differ, though they must agree");
 

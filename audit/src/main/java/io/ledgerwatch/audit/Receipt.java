@@ -3,12 +3,16 @@ package io.ledgerwatch.audit;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.ledgerwatch.api.Values;
+import io.ledgerwatch.audit.workload.Leg;
 import io.ledgerwatch.audit.workload.Operation;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a slot holds: {@code "sequence from to amount"} in decimal text. A fee adds {@code
- * "feeAccount fee"}, and a repeat is {@code "sequence from to 0 back"}.
+ * "feeAccount fee"}, each further leg adds {@code "account +credit"} or {@code "account -debit"},
+ * and a repeat is {@code "sequence from to 0 back"}.
  *
  * <p>A fence is a receipt for no money, {@code "sequence reached turn 0"}. It stops its sequence
  * number from committing later, and keeps what the slot had {@link #reached}. Each fence on a
@@ -21,14 +25,26 @@ public record Receipt(
     long amount,
     @ZeroIfAbsent long feeAccount,
     @ZeroIfAbsent long fee,
-    @ZeroIfAbsent long back)
+    @ZeroIfAbsent long back,
+    List<Leg> further)
     implements Operation {
-  /** The longest text that {@link #write} makes. */
-  public static final int MAX_LENGTH = 6 * (Decimal.MAX_LENGTH + 1);
+  /** The longest text that {@link #write} makes. No receipt that is drawn has over 255 bytes. */
+  public static final int MAX_LENGTH = 2 * MOST_LEGS * (Decimal.MAX_LENGTH + 2);
 
   /** A plain transfer, or a fence. */
   public Receipt(long sequence, long from, long to, long amount) {
     this(sequence, from, to, amount, 0, 0, 0);
+  }
+
+  /** A transfer with a fee, or a repeat. */
+  public Receipt(
+      long sequence, long from, long to, long amount, long feeAccount, long fee, long back) {
+    this(sequence, from, to, amount, feeAccount, fee, back, List.of());
+  }
+
+  /** A payment of many legs. */
+  public Receipt(long sequence, long from, long to, long amount, List<Leg> further) {
+    this(sequence, from, to, amount, 0, 0, 0, further);
   }
 
   /** This transfer, sent again under a later sequence number. */
@@ -38,7 +54,8 @@ public record Receipt(
 
   /** What would take this transfer back. No slot can hold it. */
   public Receipt reversed() {
-    return new Receipt(sequence, from, to, -amount, feeAccount, -fee, back);
+    List<Leg> others = further.stream().map(leg -> new Leg(leg.account(), -leg.by())).toList();
+    return new Receipt(sequence, from, to, -amount, feeAccount, -fee, back, others);
   }
 
   /** The fence on a sequence number that replaces what its slot holds, which may be nothing. */
@@ -126,6 +143,10 @@ public record Receipt(
       return back < 1 || back > sequence ? null : new Receipt(sequence, from, to, 0, 0, 0, back);
     }
     int fifth = ShortText.space(bytes, fourth + 1, end);
+    if (fifth + 1 < end && isSign(bytes[fifth + 1])) {
+      List<Leg> further = readLegs(bytes, fourth, end);
+      return further == null ? null : new Receipt(sequence, from, to, amount, further);
+    }
     long feeAccount = Decimal.read(bytes, fourth + 1, fifth);
     long fee = Decimal.read(bytes, Math.min(fifth + 1, end), end);
     return feeAccount < 0 || fee < 1
@@ -133,11 +154,42 @@ public record Receipt(
         : new Receipt(sequence, from, to, amount, feeAccount, fee, 0);
   }
 
+  /** The legs after a space, or null if the text is anything else. */
+  private static @Nullable List<Leg> readLegs(byte[] bytes, int space, int end) {
+    Leg[] legs = new Leg[MOST_LEGS - 2];
+    int count = 0;
+    for (int at = space; at < end; count++) {
+      int sign = ShortText.space(bytes, at + 1, end) + 1;
+      if (sign >= end || !isSign(bytes[sign]) || count == legs.length) {
+        return null;
+      }
+      long account = Decimal.read(bytes, at + 1, sign - 1);
+      at = ShortText.space(bytes, sign + 1, end);
+      long size = Decimal.read(bytes, sign + 1, at);
+      if (account < 0 || size < 1) {
+        return null;
+      }
+      legs[count] = new Leg(account, bytes[sign] == '-' ? -size : size);
+    }
+    return List.of(Arrays.copyOf(legs, count));
+  }
+
+  private static boolean isSign(byte first) {
+    return first == '+' || first == '-';
+  }
+
   /** Writes the text at the start of a buffer, and returns its length. */
   public int write(byte[] buffer) {
     int at = Decimal.write(sequence, buffer, 0);
     at = append(amount, buffer, append(to, buffer, append(from, buffer, at)));
-    if (plain()) {
+    for (int i = 0; i < further.size(); i++) {
+      Leg leg = further.get(i);
+      at = append(leg.account(), buffer, at);
+      buffer[at++] = ' ';
+      buffer[at++] = (byte) (leg.by() < 0 ? '-' : '+');
+      at = Decimal.write(Math.abs(leg.by()), buffer, at);
+    }
+    if ((fee | back) == 0) {
       return at;
     }
     return repeats()
@@ -153,6 +205,9 @@ public record Receipt(
   /** A hash of all but its sequence number. */
   public long hash(long key) {
     long hash = Hash.mix(Hash.mix(Hash.mix(key, from), to), amount);
+    for (int i = 0; i < further.size(); i++) {
+      hash = Hash.mix(Hash.mix(hash, further.get(i).account()), further.get(i).by());
+    }
     return plain() ? hash : Hash.mix(Hash.mix(Hash.mix(hash, feeAccount), fee), back);
   }
 

@@ -1,6 +1,8 @@
 package io.ledgerwatch.audit;
 
+import io.ledgerwatch.audit.workload.Leg;
 import io.ledgerwatch.audit.workload.Operation;
+import java.util.List;
 
 /**
  * An intent and what is known of its outcome. Sequence numbers start at 0 in each stream.
@@ -19,7 +21,8 @@ public record Transfer(
     boolean settled,
     @ZeroIfAbsent long feeAccount,
     @ZeroIfAbsent long fee,
-    @ZeroIfAbsent long back)
+    @ZeroIfAbsent long back,
+    List<Leg> further)
     implements Operation {
 
   /** A plain one. */
@@ -32,7 +35,7 @@ public record Transfer(
       Outcome outcome,
       long version,
       boolean settled) {
-    this(stream, sequence, from, to, amount, outcome, version, settled, 0, 0, 0);
+    this(stream, sequence, from, to, amount, outcome, version, settled, 0, 0, 0, List.of());
   }
 
   public static Transfer of(
@@ -48,7 +51,8 @@ public record Transfer(
         settled,
         intent.feeAccount(),
         intent.fee(),
-        intent.back());
+        intent.back(),
+        intent.further());
   }
 
   /** The transfer that a receipt describes, with no word from the log. */
@@ -72,6 +76,6 @@ public record Transfer(
   }
 
   public Receipt receipt() {
-    return new Receipt(sequence, from, to, amount, feeAccount, fee, back);
+    return new Receipt(sequence, from, to, amount, feeAccount, fee, back, further);
   }
 }

@@ -118,7 +118,7 @@ class ModuleRulesTest {
   /** All other code asks an operation for its legs, and so holds for operations of any shape. */
   @Test
   void onlyTheWorkloadAndTheStoredFormatsReadTheFieldsOfAnOperation() {
-    Set<String> fields = Set.of("from", "to", "fee", "feeAccount", "back");
+    Set<String> fields = Set.of("from", "to", "fee", "feeAccount", "back", "further");
     assertThat(ALL.stream().flatMap(type -> type.getAccessesFromSelf().stream()))
         .filteredOn(access -> access.getTargetOwner().isAssignableTo(Operation.class))
         .filteredOn(access -> fields.contains(access.getName()))

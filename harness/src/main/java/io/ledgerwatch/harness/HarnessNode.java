@@ -3,6 +3,7 @@ package io.ledgerwatch.harness;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.copy.KeptReceipts;
+import io.ledgerwatch.audit.workload.HoldRows;
 import io.ledgerwatch.harness.auditor.AuditorNode;
 import io.ledgerwatch.harness.auditor.ChangeFile;
 import io.ledgerwatch.harness.auditor.WorkerLink;
@@ -62,7 +63,8 @@ public final class HarnessNode implements AutoCloseable {
       Path dataDir,
       TenthsFile tenths,
       EpochRange epochs) {
-    HarnessNode node = new HarnessNode(spec.on(store), network, store, dataDir);
+    HarnessNode node =
+        new HarnessNode(spec.on(store), network, HoldRows.over(store, spec.bank()), dataDir);
     String self = network.self();
     if (spec.workerNodes().contains(self)) {
       node.startWorkers(tenths);

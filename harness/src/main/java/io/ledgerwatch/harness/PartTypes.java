@@ -13,6 +13,7 @@ import io.ledgerwatch.harness.facts.HeldChecks;
 import io.ledgerwatch.harness.facts.HistoryCoverage;
 import io.ledgerwatch.harness.facts.LeftAccounts;
 import io.ledgerwatch.harness.facts.Markers;
+import io.ledgerwatch.harness.facts.OperationCounts;
 import io.ledgerwatch.harness.facts.Outages;
 import io.ledgerwatch.harness.facts.Owed;
 import io.ledgerwatch.harness.facts.OwnSums;
@@ -51,6 +52,7 @@ public final class PartTypes extends SimpleModule {
     @JsonSubTypes.Type(value = Tails.class, name = "tails"),
     @JsonSubTypes.Type(value = HeldChecks.class, name = "checks"),
     @JsonSubTypes.Type(value = DropCounts.class, name = "drops"),
+    @JsonSubTypes.Type(value = OperationCounts.class, name = "operations"),
     @JsonSubTypes.Type(value = OwnSums.class, name = "sums"),
     @JsonSubTypes.Type(value = Statements.class, name = "statements"),
     @JsonSubTypes.Type(value = SnapshotOnly.class, name = "snapshot-only"),

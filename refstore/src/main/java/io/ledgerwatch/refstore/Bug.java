@@ -59,6 +59,13 @@ public enum Bug {
 
   TORN_ACROSS_GROUPS(
       Kind.FAILURE, Site.COMMIT, "one commit group logs a debit, and another its credit, later"),
+  LOST_INSERT(Kind.FAILURE, Site.COMMIT, "a commit takes a hold's money, and inserts no row"),
+  RESURRECTED_ROW(
+      Kind.FAILURE, Site.ANY_COPY, "on one copy, a later commit brings a deleted row back"),
+  WRITE_SKEW(
+      Kind.FAILURE,
+      Site.COMMIT,
+      "commits a transaction though a row that it only read has changed"),
   MISSING_ROW(Kind.BAD_ROW, Site.COMMIT, "a commit deletes a row instead of writing it"),
   EXTRA_ROW(Kind.BAD_ROW, Site.COMMIT, "a commit also creates a row that nobody wrote"),
   NEGATIVE_ROW(Kind.BAD_ROW, Site.COMMIT, "a commit stores a negative number in a row"),
@@ -78,7 +85,8 @@ public enum Bug {
     /** One of the sixteen listed bugs. */
     BUG,
     /**
-     * A bug that loses history, or gets numbers or reads wrong. Some need a mode, or a large bank.
+     * A bug that loses history, or gets numbers or reads wrong. Some need a mode, a large bank, or
+     * holds.
      */
     FAILURE,
     /**
@@ -221,6 +229,8 @@ public enum Bug {
         switch (this) {
           case STALE_READS -> List.of("store.options.fresh_reads=true");
           case TORN_ACROSS_GROUPS -> List.of("store.commit_groups=2");
+          case LOST_INSERT, RESURRECTED_ROW -> List.of("load.holds=0.2");
+          case WRITE_SKEW -> List.of("load.holds=0.2", "load.shared_limits=true");
           case ROUNDED_BALANCE ->
               List.of(
                   "bank.accounts=256",

@@ -48,6 +48,16 @@ public final class RefStoreAdapter implements HostedAdapter {
   }
 
   @Override
+  public boolean takesHolds() {
+    return true;
+  }
+
+  @Override
+  public boolean takesReads() {
+    return true;
+  }
+
+  @Override
   public List<Switch> switches() {
     return Arrays.stream(Bug.values()).map(Bug::describe).toList();
   }

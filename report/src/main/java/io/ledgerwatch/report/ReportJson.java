@@ -55,6 +55,7 @@ public final class ReportJson {
           .add(Violation.class, "lost", null)
           .add(Violation.Transfer.class, "fee", 0L)
           .add(Violation.Transfer.class, "feeAccount", null)
+          .add(Violation.Transfer.class, "furtherLegs", List.of())
           .add(Violation.Transfer.class, "repeats", null);
 
   public static final JsonMapper MAPPER =

@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.workload.Leg;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.Comparator;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +72,7 @@ public record Violation(
    * @param version null unless it committed
    * @param feeAccount null if it has no fee
    * @param repeats the id of its original if it is a repeat, whose amount is 0; else null
+   * @param furtherLegs those after the first two. {@code from} pays what makes all sum to zero
    */
   public record Transfer(
       String id,
@@ -80,12 +83,18 @@ public record Violation(
       @Nullable String version,
       @Nullable Long feeAccount,
       long fee,
-      @Nullable String repeats) {
+      @Nullable String repeats,
+      List<Leg> furtherLegs) {
 
     /** What it is besides a plain transfer, to follow its amount. */
     public String extras() {
       if (repeats != null) {
         return ", as it repeats " + repeats;
+      }
+      if (!furtherLegs.isEmpty()) {
+        return furtherLegs.stream()
+            .map(leg -> "%+d to account %d".formatted(leg.by(), leg.account()))
+            .collect(Collectors.joining(", ", ", and ", ""));
       }
       return fee == 0 ? "" : ", and a fee of " + fee + " to account " + feeAccount;
     }
@@ -195,7 +204,8 @@ public record Violation(
         transfer.version() == 0 ? null : Long.toString(transfer.version()),
         transfer.fee() == 0 ? null : transfer.feeAccount(),
         transfer.fee(),
-        transfer.repeats() ? transfer.originalId() : null);
+        transfer.repeats() ? transfer.originalId() : null,
+        transfer.further());
   }
 
   private static Account account(Finding.Account account, List<String> blamed) {

@@ -91,11 +91,21 @@ public final class EtcdAdapter implements StoreAdapter {
   }
 
   @Override
+  public boolean takesHolds() {
+    return true;
+  }
+
+  @Override
+  public boolean takesReads() {
+    return true;
+  }
+
+  @Override
   public List<String> claim(StoreSettings settings, Needs needs) {
     EtcdOptions options = EtcdOptions.of(settings);
     members(settings); // Refuses a release that is too old.
     try (EtcdCluster cluster = EtcdCluster.of(settings)) {
-      cluster.members().forEach(TxnLimit::requireEnough);
+      cluster.members().forEach(member -> TxnLimit.requireEnough(member, needs.rows()));
     }
     List<String> warnings = new ArrayList<>();
     onPrefix(

@@ -117,6 +117,9 @@ final class EtcdWriter implements Writer {
     for (int i = batch.firstWrite(transaction); i < batch.endWrite(transaction); i++) {
       ByteString key = keys.key(Keys.name(batch.keys().get(i)));
       request.addCompare(KeySpace.holds(key, batch.expected().get(i)));
+      if (batch.isRead(i)) {
+        continue;
+      }
       byte[] value = batch.values().get(i);
       if (value == null) {
         request.addSuccessBuilder().getRequestDeleteRangeBuilder().setKey(key);

@@ -36,7 +36,8 @@ final class Quota {
             : needs.duration().toSeconds();
     double bytes =
         usage.usedBytes()
-            + (needs.accounts() + 3.0 * rate * seconds) * (ROW_BYTES + prefix.length());
+            + (needs.accounts() + (3.0 + needs.rows()) / 2 * rate * seconds)
+                * (ROW_BYTES + prefix.length());
     if (bytes > USABLE * usage.quotaBytes()) {
       throw new IllegalArgumentException(
           "this run would take etcd's database to about %s, too near its quota of %s: make the run smaller, or raise the quota%s"

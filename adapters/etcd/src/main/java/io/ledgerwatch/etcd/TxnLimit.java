@@ -13,9 +13,6 @@ import java.util.function.Function;
 
 /** Keeps to a member's {@code --max-txn-ops}, which it shows only by refusing a transaction. */
 final class TxnLimit {
-  /** A transfer cannot be split. */
-  private static final int NEEDED = 3;
-
   private final AtomicInteger size = new AtomicInteger(EtcdWriter.MAX_NAMES);
 
   /** Has these sent in parts, and again in smaller ones if refused. It must be safe to repeat. */
@@ -33,12 +30,15 @@ final class TxnLimit {
     }
   }
 
-  /** Refuses a member that could take no transfer. One that does not answer is let be. */
-  static void requireEnough(EtcdConnection member) {
+  /**
+   * Refuses a member that could not take a transfer of so many rows, which cannot be split. One
+   * that does not answer is let be.
+   */
+  static void requireEnough(EtcdConnection member, int rows) {
     // It never runs: etcd counts the comparisons, and then rejects them for having no key.
     TxnRequest probe =
         TxnRequest.newBuilder()
-            .addAllCompare(Collections.nCopies(NEEDED, Compare.getDefaultInstance()))
+            .addAllCompare(Collections.nCopies(rows, Compare.getDefaultInstance()))
             .build();
     try {
       member.call(KVGrpc.getTxnMethod(), probe, EtcdConnection.QUICK);
@@ -47,7 +47,7 @@ final class TxnLimit {
         throw new IllegalArgumentException(
             member
                 + " allows too few operations for a transfer; start it with --max-txn-ops of at least "
-                + NEEDED,
+                + rows,
             e);
       }
     }

@@ -73,6 +73,16 @@ abstract class BinlogAdapter implements StoreAdapter {
   }
 
   @Override
+  public boolean takesHolds() {
+    return true;
+  }
+
+  @Override
+  public boolean takesReads() {
+    return true;
+  }
+
+  @Override
   public boolean takesPayments() {
     return true;
   }
@@ -82,6 +92,11 @@ abstract class BinlogAdapter implements StoreAdapter {
     Throwaway.validate(MariaOptions.of(product, settings.options()), settings);
     Database.of(product, settings).columns().requireFor(settings.style());
     MariaSetup.of(Database.of(product, settings));
+    ReplicationMode mode = MariaOptions.of(product, settings.options()).replication();
+    if (needs.reads() && mode == ReplicationMode.GALERA) {
+      throw new IllegalArgumentException(
+          "load.shared_limits needs serializable transactions, which Galera does not give across its nodes");
+    }
     if (!settings.endpoints().isEmpty()) {
       MariaServer.all(product, settings);
     }

@@ -123,8 +123,13 @@ record Statements(Database database, Style style) {
     String name = database.name(table);
     String column = database.quotedColumn(table);
     String row = " WHERE " + database.quotedId(table) + " = " + Keys.index(key);
+    String holds = expected == null ? "" : " AND " + column + " = " + literal(table, expected);
+    if (Arrays.equals(expected, value)) {
+      String exists = "EXISTS (SELECT 1 FROM " + name + row + holds + ")";
+      return Stream.of(new Step(ASK + (expected == null ? "NOT " : "") + exists, true));
+    }
     if (value == null) {
-      throw new IllegalArgumentException("a run deletes no row");
+      return Stream.of(new Step("DELETE FROM " + name + row + holds, true));
     }
     if (expected == null) {
       String values = "(" + Keys.index(key) + ", " + literal(table, value) + ")";
@@ -132,7 +137,6 @@ record Statements(Database database, Style style) {
     }
     String update = "UPDATE " + name + " SET " + column + " = ";
     if (table != SqlTable.ACCOUNT || !style.writesDifferences()) {
-      String holds = " AND " + column + " = " + literal(table, expected);
       return Stream.of(new Step(update + literal(table, value) + row + holds, true));
     }
     String result =

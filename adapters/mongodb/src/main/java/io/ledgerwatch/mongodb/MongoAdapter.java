@@ -133,6 +133,11 @@ public final class MongoAdapter implements StoreAdapter {
   }
 
   @Override
+  public boolean takesHolds() {
+    return true;
+  }
+
+  @Override
   public List<String> claim(StoreSettings settings, Needs needs) {
     MongoOptions options = MongoOptions.of(settings);
     Set<String> warnings = new LinkedHashSet<>();

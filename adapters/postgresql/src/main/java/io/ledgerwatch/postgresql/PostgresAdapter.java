@@ -55,6 +55,16 @@ public final class PostgresAdapter implements StoreAdapter {
   }
 
   @Override
+  public boolean takesHolds() {
+    return true;
+  }
+
+  @Override
+  public boolean takesReads() {
+    return true;
+  }
+
+  @Override
   public boolean takesPayments() {
     return true;
   }

@@ -32,7 +32,8 @@ public abstract class Prefix implements Names.Pages {
   private static final String MARK = "ledgerwatch";
 
   /** All that a run or a doctor puts in a receipt, as a pattern that SQL servers read too. */
-  public static final String RECEIPT = "[0-9]+( [0-9]+){0,5}";
+  public static final String RECEIPT =
+      "[0-9]+(( [0-9]+){0,5}|( [0-9]+){3}( [0-9]+ [-+][0-9]+){1,6})";
 
   /** A receipt, or an account's balance. */
   private static final Pattern NUMBERS = Pattern.compile("-?" + RECEIPT);

@@ -26,7 +26,7 @@ public record EarlierAccounts(long count, BigDecimal sum) {
    */
   public static CompletableFuture<EarlierAccounts> on(Store plain, String copy, Bank bank) {
     WantedRows beyond =
-        WantedRows.all(new KeyRange(bank.accounts(), KeyRange.table(Keys.ACCOUNTS).to()));
+        WantedRows.all(new KeyRange(bank.size(), KeyRange.table(Keys.ACCOUNTS).to()));
     Finder finder = new Finder(copy, bank);
     return new CurrentSnapshots(plain, copy)
         .look((snapshot, shown) -> beyond.from(snapshot, finder::take))
@@ -41,7 +41,7 @@ public record EarlierAccounts(long count, BigDecimal sum) {
 
     Finder(String copy, Bank bank) {
       this.copy = copy;
-      first = bank.accounts();
+      first = bank.size();
       last = first - 1;
     }
 

@@ -67,7 +67,7 @@ final class PastBalances {
   PastBalances(Bank bank, long mostWords) {
     this.bank = bank;
     this.mostWords = mostWords;
-    lows = new long[(int) Math.min(bank.accounts(), MAX_CELLS)];
+    lows = new long[(int) Math.min(bank.size(), MAX_CELLS)];
     highs = new long[lows.length];
     bits = new long[lows.length];
     Arrays.fill(bits, 1);
@@ -81,7 +81,7 @@ final class PastBalances {
     highs[cell] = Math.max(highs[cell], distance);
     bits[cell] |= 1L << distance;
     keep(account, distance, 1L << distance);
-    if (bank.accounts() > handedOn) {
+    if (bank.size() > handedOn) {
       latest.had(account, balance);
     }
   }
@@ -161,13 +161,13 @@ final class PastBalances {
         readAll(new DeflaterInputStream(new ByteArrayInputStream(bytes.array()), quick));
     quick.end();
     return Base64.getEncoder().encodeToString(packed)
-        + (bank.accounts() > handedOn ? THEN_THE_LATEST + latest.packed() : "");
+        + (bank.size() > handedOn ? THEN_THE_LATEST + latest.packed() : "");
   }
 
   /** For each account, 1 if it is inexact, and then its words from its lowest to its highest. */
   private long[] exactWords() {
     boolean fits =
-        bank.accounts() == handedOn
+        bank.size() == handedOn
             && IntStream.range(0, handedOn)
                     .mapToDouble(cell -> word(highs[cell]) - word(lows[cell]) + 1.0)
                     .sum()

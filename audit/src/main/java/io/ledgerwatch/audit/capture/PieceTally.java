@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * @param watched each {@link Watched#state} that a change to a watched account left or reached
  * @param streams how many receipts each stream has
  * @param slots the slots and markers
+ * @param mix the operations besides plain transfers
  */
 public record PieceTally(
     Tally rows,
@@ -34,9 +35,11 @@ public record PieceTally(
     long malformed,
     Set<Long> watched,
     Map<Long, Long> streams,
-    SlotTally slots) {
+    SlotTally slots,
+    MixTally mix) {
   public static final PieceTally ZERO =
-      new PieceTally(Tally.ZERO, 0, 0, 0, Tally.ZERO, 0, 0, Set.of(), Map.of(), SlotTally.ZERO);
+      new PieceTally(
+          Tally.ZERO, 0, 0, 0, Tally.ZERO, 0, 0, Set.of(), Map.of(), SlotTally.ZERO, MixTally.ZERO);
 
   public PieceTally plus(PieceTally other) {
     Map<Long, Long> receipts = new HashMap<>(streams);
@@ -51,12 +54,23 @@ public record PieceTally(
         malformed + other.malformed,
         Stream.concat(watched.stream(), other.watched.stream()).collect(Collectors.toSet()),
         receipts,
-        slots.plus(other.slots));
+        slots.plus(other.slots),
+        mix.plus(other.mix));
   }
 
   public PieceTally with(SlotTally other) {
     return new PieceTally(
-        rows, weight, unreceipted, surplus, transfers, placed, malformed, watched, streams, other);
+        rows,
+        weight,
+        unreceipted,
+        surplus,
+        transfers,
+        placed,
+        malformed,
+        watched,
+        streams,
+        other,
+        mix);
   }
 
   /** The commit check, for the whole history of one copy in a window. */

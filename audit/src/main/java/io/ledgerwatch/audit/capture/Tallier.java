@@ -32,6 +32,7 @@ public final class Tallier {
   private final Long2LongCounterMap streams = new Long2LongCounterMap(0);
   private final Weights.Sum weight = new Weights.Sum();
   private final Weights.Sum unreceipted = new Weights.Sum();
+  private final MixTally.Builder mix;
   private long surplus;
   private long placed;
   private long malformed;
@@ -44,6 +45,7 @@ public final class Tallier {
     this.watched = watched;
     this.bank = bank;
     this.hashKey = Hash.key(bank.seed());
+    mix = new MixTally.Builder(bank);
   }
 
   /** A range of the bank as it opens. */
@@ -155,7 +157,8 @@ public final class Tallier {
         malformed,
         states,
         receipts,
-        SlotTally.ZERO);
+        SlotTally.ZERO,
+        mix.build());
   }
 
   private static int part(long[] starts, long key) {
@@ -172,6 +175,7 @@ public final class Tallier {
     long balance = balance(key, number);
     rows.add(balance, Hash.mix(account, values, i));
     weight.add(account, balance);
+    mix.addRow(key, balance);
   }
 
   private void addChange(Changes page, int i) {
@@ -212,6 +216,7 @@ public final class Tallier {
       placed += Hash.mix(hash, position);
       long stream = Streams.ofSlotKey(page.keys().get(i));
       streams.addAndGet(stream, 1);
+      mix.addReceipt(receipt, stream, position);
     }
   }
 

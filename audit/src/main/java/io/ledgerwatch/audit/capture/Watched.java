@@ -27,7 +27,7 @@ public final class Watched {
   public static Watched of(Bank bank, List<KeyRange> partitions) {
     LongStream first =
         partitions.stream()
-            .flatMap(partition -> partition.intersect(bank.keys()).stream())
+            .flatMap(partition -> partition.intersect(new KeyRange(0, bank.accounts())).stream())
             .flatMapToLong(
                 range -> LongStream.range(range.from(), range.to()).limit(OF_EACH_PARTITION));
     LongStream hottest =

@@ -16,6 +16,7 @@ import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Mix;
 import io.ledgerwatch.audit.workload.Terms;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +61,9 @@ public final class EvidenceJson {
           .add(Setting.class, "downstream", List.of())
           .add(Setting.class, "slots", 0)
           .add(Setting.class, "standIns", List.of())
+          .add(Terms.class, "mix", Mix.PLAIN)
           .add(Transfer.class, "back", 0L)
+          .add(Transfer.class, "further", List.of())
           .add(Transfer.class, "fee", 0L)
           .add(Transfer.class, "feeAccount", 0L);
 

@@ -27,7 +27,7 @@ public record SumExhibit(
   }
 
   public boolean isOf(Bank bank) {
-    return bank.conserves(accounts, Decimal.read(sum));
+    return bank.conservesAsStored(accounts, Decimal.read(sum));
   }
 
   @Override

@@ -6,7 +6,6 @@ import io.ledgerwatch.audit.LostAmounts;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.RowExhibit;
-import io.ledgerwatch.audit.workload.Operation;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,16 +48,18 @@ public record Anomaly(
     INHERITED
   }
 
+  private static final int FIRST_ROWS = 3;
+
   /** An account, at about the version at which it went wrong. */
   public record AccountAt(long account, long version) {}
 
-  /** Its first wrong accounts, or else those of its transfers. */
+  /** Its first few wrong accounts, or else those of its transfers. */
   public List<AccountAt> rows() {
     Stream<Long> all =
         accounts.isEmpty()
             ? transfers.stream().flatMap(one -> one.accounts().stream())
             : accounts.stream().map(Finding.Account::account);
-    return all.limit(Operation.MOST_LEGS)
+    return all.limit(FIRST_ROWS)
         .map(account -> new AccountAt(account, badAt == Finding.UNBOUNDED ? goodThrough : badAt))
         .toList();
   }

@@ -100,6 +100,10 @@ final class Group {
 
   /** Whether a copy is blamed for something that was read on it. */
   boolean isShownOn(String copy) {
+    // The commits themselves break a limit, so every copy that passes the checks of them has it.
+    if (cause().is(Kind.BROKEN_LIMIT) && coverage.covers(copy, cause().anomaly().badAt())) {
+      return true;
+    }
     return blamed.contains(copy)
         && any(
             event ->

@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.exhibit.CopyStateMismatch;
 import io.ledgerwatch.audit.exhibit.DisputeExhibit;
 import io.ledgerwatch.audit.exhibit.DropsExhibit;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.LimitExhibit;
 import io.ledgerwatch.audit.exhibit.ListingExhibit;
 import io.ledgerwatch.audit.exhibit.LossExhibit;
 import io.ledgerwatch.audit.exhibit.LostMarker;
@@ -49,6 +50,8 @@ public final class Judge {
       return new PlacementRule(setting, workload, placement).anomalies();
     } else if (exhibit instanceof RowExhibit row) {
       return RowRule.anomalies(setting, row);
+    } else if (exhibit instanceof LimitExhibit limit) {
+      return LimitRule.anomalies(setting.bank().holds(), limit);
     } else if (exhibit instanceof PathsExhibit paths) {
       return PathRule.anomalies(paths);
     } else if (exhibit instanceof CheckExhibit queried) {

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A row's value as exhibits hold it: one character for each byte, and null for no row. */
 public final class Text {
-  /** Above the longest value that Ledgerwatch writes. */
-  private static final int MAX_LENGTH = 100;
+  /** No value that Ledgerwatch writes is longer. */
+  private static final int MAX_LENGTH = 255;
 
   private Text() {}
 

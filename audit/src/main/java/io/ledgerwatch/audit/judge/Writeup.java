@@ -11,6 +11,7 @@ import io.ledgerwatch.audit.exhibit.PlacementExhibit;
 import io.ledgerwatch.audit.exhibit.ReadsExhibit;
 import io.ledgerwatch.audit.exhibit.RowExhibit;
 import io.ledgerwatch.audit.exhibit.StepExhibit;
+import io.ledgerwatch.audit.workload.HoldPool;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -102,7 +103,10 @@ final class Writeup {
             copies,
             mayBeTorn,
             Stream.concat(
-                    Stream.of(remark, ShardRule.whereabouts(cause.anomaly(), coverage)),
+                    Stream.of(
+                        remark,
+                        onHolds(setting, anomaly),
+                        ShardRule.whereabouts(cause.anomaly(), coverage)),
                     Caveats.of(entry))
                 .toList()),
         copies,
@@ -157,6 +161,18 @@ final class Writeup {
             .mapToLong(copy -> entry.coverage.examined().getOrDefault(copy, Long.MAX_VALUE))
             .reduce(Long.MAX_VALUE, Math::min)
         : Long.MAX_VALUE;
+  }
+
+  private static String onHolds(Setting setting, Anomaly anomaly) {
+    HoldPool holds = setting.bank().holds();
+    Stream<Long> named =
+        Stream.concat(
+            anomaly.accounts().stream().map(Finding.Account::account),
+            anomaly.transfers().stream().map(holds::of));
+    return named.anyMatch(holds::has)
+        ? "Accounts from %d up are holds, and a hold that has 0 has no row."
+            .formatted(holds.keys().from())
+        : "";
   }
 
   /** A search keeps only the first few aborted transfers, and counts them all. */

@@ -109,7 +109,7 @@ public record CopyStateSearch(Bank bank, Unverified log, Present copy) {
   /** The same as {@link #wrongBalances(Optional)}, for any moves since the snapshot. */
   List<CopyStateMismatch.Balance> wrongBalances(
       Optional<Capture> verified, Stream<Receipt> moves, int most) {
-    int accounts = Math.toIntExact(bank.accounts());
+    int accounts = Math.toIntExact(bank.size());
     long[] was = new long[accounts];
     Arrays.fill(was, Decimal.MALFORMED);
     long[] moved = new long[accounts];

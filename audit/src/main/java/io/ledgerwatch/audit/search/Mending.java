@@ -25,7 +25,7 @@ public record Mending(Bank bank, PieceTally sound, PieceTally again) {
   public OptionalLong account() {
     long key = Hash.key(bank.seed());
     long lost = lost();
-    return LongStream.range(0, lost == 0 ? 0 : bank.accounts())
+    return LongStream.range(0, lost == 0 ? 0 : bank.size())
         .filter(
             account -> Weights.add(again.weight(), Hash.mix(key, account), lost) == sound.weight())
         .findFirst();

@@ -5,7 +5,10 @@ import io.ledgerwatch.audit.Decimal;
 
 /**
  * The accounts of a run, the rules for their rows, and the settings from which a {@link Workload}
- * draws transfers among them. An account's number is its key.
+ * draws operations among them. An account's number is its key.
+ *
+ * <p>The {@link HoldPool} follow the accounts. To every check a hold is one more account, which
+ * opens with 0: {@link HoldRows} shows an absent hold so.
  *
  * @param skew the Zipf exponent of the accounts attempted; 0 is uniform
  */
@@ -15,28 +18,37 @@ public record Bank(long seed, long accounts, long total, double skew, long maxAm
     this(seed, accounts, total, skew, maxAmount, Terms.PLAIN);
   }
 
+  public HoldPool holds() {
+    return new HoldPool(this);
+  }
+
+  /** How many keys it has: the accounts, and then the holds. */
+  public long size() {
+    return accounts + holds().count();
+  }
+
   public KeyRange keys() {
-    return new KeyRange(0, accounts);
+    return new KeyRange(0, size());
   }
 
-  /** Whether the key is that of one of this bank's accounts. */
+  /** Whether the key is that of one of this bank's accounts or holds. */
   public boolean has(long key) {
-    return key < accounts;
+    return key < accounts || holds().has(key);
   }
 
-  /** The end of this bank's accounts in a range. It is not above the start if there are none. */
+  /** The end of this bank's keys in a range. It is not above the start if there are none. */
   public long endIn(KeyRange range) {
-    return Math.min(range.to(), accounts);
+    return Math.min(range.to(), size());
   }
 
   public long openingBalance(long account) {
-    return total / accounts + (account < total % accounts ? 1 : 0);
+    return account >= accounts ? 0 : total / accounts + (account < total % accounts ? 1 : 0);
   }
 
   /** The end of the run of accounts that begins with this one and opens with the same balance. */
   public long endOfEqualOpening(long account) {
     long richer = total % accounts;
-    return account < richer ? richer : accounts;
+    return account < richer ? richer : account < accounts ? accounts : size();
   }
 
   /**
@@ -45,7 +57,9 @@ public record Bank(long seed, long accounts, long total, double skew, long maxAm
    * @param balance as {@link Decimal#read} gives it
    */
   public boolean allows(long key, long balance) {
-    return has(key) && balance != Decimal.MALFORMED;
+    return key < accounts
+        ? balance != Decimal.MALFORMED
+        : holds().has(key) && (balance == 0 || balance == holds().amount(key));
   }
 
   /** Whether an account of a sound store can hold so much. */
@@ -53,8 +67,13 @@ public record Bank(long seed, long accounts, long total, double skew, long maxAm
     return balance >= 0 && balance <= total;
   }
 
-  /** Whether the count and the sum of all rows in one snapshot are right. */
+  /** Whether the count and the sum of all keys in one snapshot are right. */
   public boolean conserves(long rows, long sum) {
-    return rows == accounts && sum == total;
+    return rows == size() && sum == total;
+  }
+
+  /** The same for the store's own count and sum, which leave out the holds that are absent. */
+  public boolean conservesAsStored(long rows, long sum) {
+    return rows >= accounts && rows <= size() && sum == total;
   }
 }

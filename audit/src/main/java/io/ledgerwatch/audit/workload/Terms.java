@@ -8,8 +8,21 @@ package io.ledgerwatch.audit.workload;
  * @param repeat the share of them that is sent again
  * @param fee what each pays to one of the first {@code feeAccounts} accounts; 0 for no fees
  */
-public record Terms(boolean custom, double repeat, long fee, long feeAccounts) {
+public record Terms(boolean custom, double repeat, long fee, long feeAccounts, Mix mix) {
   public static final Terms PLAIN = new Terms(false, 0, 0, 1);
+
+  public Terms(boolean custom, double repeat, long fee, long feeAccounts) {
+    this(custom, repeat, fee, feeAccounts, Mix.PLAIN);
+  }
+
+  public Terms with(Mix other) {
+    return new Terms(custom, repeat, fee, feeAccounts, other);
+  }
+
+  /** The most rows that one operation reads or writes, with its receipt. */
+  public int mostRows() {
+    return 1 + Math.max(mix.legs(), fee > 0 || mix.sharedLimits() ? 3 : 0);
+  }
 
   /** Whether the account is one of those to which fees are paid, if there are any. */
   public boolean collectsFees(long account) {

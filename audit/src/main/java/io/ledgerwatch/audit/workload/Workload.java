@@ -1,9 +1,14 @@
 package io.ledgerwatch.audit.workload;
 
+import static io.ledgerwatch.audit.workload.Draws.below;
+import static io.ledgerwatch.audit.workload.Draws.fraction;
+
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import java.math.BigInteger;
+import java.util.EnumMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +44,17 @@ public final class Workload {
   private static final int PAYOUT = -5;
   private static final int PAYEE = -6;
   private static final int PAID_OUT = -7;
+  private static final int FURTHER_LEGS = -8;
+  private static final int REVERSED = -9;
 
+  /** So many draws tell how often each kind of operation comes. */
+  private static final int SAMPLE = 1 << 14;
+
+  private final Bank bank;
   private final Terms terms;
+  private final Currencies currencies;
+  private final @Nullable FurtherLegs furtherLegs;
+  private final @Nullable HoldDraws holds;
   private final long accounts;
   private final long maxAmount;
   private final long key;
@@ -50,9 +64,14 @@ public final class Workload {
   private final long hottest;
 
   public Workload(Bank bank) {
-    if (bank.accounts() < 2 || bank.maxAmount() < 1) {
-      throw new IllegalArgumentException("a transfer needs two accounts and an amount: " + bank);
+    Mix mix = bank.terms().mix();
+    if (bank.accounts() < mix.leastAccounts() || bank.maxAmount() < 1) {
+      throw new IllegalArgumentException("a payment needs more accounts, or an amount: " + bank);
     }
+    this.bank = bank;
+    currencies = new Currencies(bank);
+    furtherLegs = mix.legs() > 2 ? new FurtherLegs(currencies, mix.legs(), bank.maxAmount()) : null;
+    holds = mix.holds() > 0 ? new HoldDraws(bank.holds(), mix.holds()) : null;
     terms = bank.terms();
     accounts = bank.accounts();
     maxAmount = bank.maxAmount();
@@ -65,9 +84,33 @@ public final class Workload {
 
   public Receipt draw(long stream, long sequence) {
     long streamKey = Hash.mix(key, stream);
+    Receipt onAHold = holds == null ? null : holds.draw(streamKey, sequence);
+    if (onAHold != null) {
+      return onAHold;
+    }
     return isRepeat(streamKey, sequence)
         ? payment(streamKey, original(streamKey, sequence)).repeatedAt(sequence)
         : payment(streamKey, sequence);
+  }
+
+  /**
+   * Whether that operation was drawn to race with its neighbour, so that the two should reach the
+   * store at once. The first of two rivals has an even sequence number.
+   */
+  public boolean hasARival(long stream, long sequence) {
+    return holds != null && holds.hasARival(Hash.mix(key, stream), sequence);
+  }
+
+  /**
+   * About what share of its draws each kind of operation has. It leaves out those with none, and is
+   * empty if there is only one kind.
+   */
+  public Map<OperationKind, Double> shares() {
+    Map<OperationKind, Double> shares = new EnumMap<>(OperationKind.class);
+    for (int sequence = 0; sequence < SAMPLE && terms.mix().hasSeveralKinds(); sequence++) {
+      shares.merge(OperationKind.of(bank, draw(0, sequence)), 1.0 / SAMPLE, Double::sum);
+    }
+    return shares;
   }
 
   /** Some numbers are never repeats, so that the search for an original ends. */
@@ -94,14 +137,31 @@ public final class Workload {
     if (terms.fee() > 0 && below(PAYOUT_EVERY, random, PAYOUT) == 0) {
       return payout(sequence, feeAccount, random);
     }
-    long from = zipf.rank(Hash.mix(random, 0));
-    long to = from;
-    for (int draw = 1; to == from; draw++) {
-      to = draw <= MAX_REDRAWS ? zipf.rank(Hash.mix(random, draw)) : (from + 1) % accounts;
-    }
+    long rank = zipf.rank(Hash.mix(random, 0));
+    long from = accountOfRank(rank);
     long amount = 1 + Math.multiplyHigh(random >>> 2, maxAmount << 2);
-    return new Receipt(
-        sequence, accountOfRank(from), accountOfRank(to), amount, feeAccount, terms.fee(), 0);
+    long to = payee(from, rank, random);
+    // An account that is most of its currency's traffic would otherwise pay more than it is paid.
+    Receipt transfer =
+        currencies.count() > 1 && Draws.coin(random, REVERSED)
+            ? new Receipt(sequence, to, from, amount)
+            : new Receipt(sequence, from, to, amount, feeAccount, terms.fee(), 0);
+    return furtherLegs == null
+        ? transfer
+        : furtherLegs.addTo(transfer, Hash.mix(random, FURTHER_LEGS));
+  }
+
+  /** Another account of the payer's currency. */
+  private long payee(long payer, long payersRank, long random) {
+    for (int draw = 1; draw <= MAX_REDRAWS * currencies.count(); draw++) {
+      long payee = accountOfRank(zipf.rank(Hash.mix(random, draw)));
+      if (payee != payer && currencies.of(payee) == currencies.of(payer)) {
+        return payee;
+      }
+    }
+    return currencies.count() == 1
+        ? accountOfRank((payersRank + 1) % accounts)
+        : currencies.next(payer);
   }
 
   /**
@@ -113,14 +173,6 @@ public final class Workload {
     long amount = 1 + below(MOST_FEES_PAID_OUT * terms.fee(), random, PAID_OUT);
     return new Receipt(
         sequence, from, to, amount, (from + 1) % terms.feeAccounts(), terms.fee(), 0);
-  }
-
-  private static long below(long bound, long random, int choice) {
-    return Long.remainderUnsigned(Hash.mix(random, choice), bound);
-  }
-
-  private static double fraction(long random, int choice) {
-    return below(1L << 53, random, choice) * 0x1.0p-53;
   }
 
   /**
@@ -139,8 +191,11 @@ public final class Workload {
     return Math.floorMod(product(rank, stride) + hottest, accounts);
   }
 
+  /** A hold counts as hotter than any account, since it keeps coming back to its two values. */
   public long rankOf(long account) {
-    return Math.floorMod(product(account - hottest, strideInverse), accounts);
+    return account >= accounts
+        ? -1
+        : Math.floorMod(product(account - hottest, strideInverse), accounts);
   }
 
   /** A product may pass 64 bits. Less a near multiple of the modulus, it is small and exact. */

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class LostAmountTest {
   @Test
   void aFeeIsMoneyThatWasMoved() {
-    Transfer paid = new Transfer(1, 0, 0, 1, 5, Outcome.COMMITTED, 9, false, 2, 3, 0);
+    Transfer paid = new Transfer(1, 0, 0, 1, 5, Outcome.COMMITTED, 9, false, 2, 3, 0, List.of());
 
     assertThat(LostAmounts.of(Collections.nCopies(2, paid).stream())).isEqualTo(16);
   }

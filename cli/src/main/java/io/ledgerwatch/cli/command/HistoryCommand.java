@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.command;
 
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.workload.Leg;
 import io.ledgerwatch.cli.fleet.OneRun;
 import io.ledgerwatch.cli.launch.Collector;
 import io.ledgerwatch.cli.node.RunFolder;
@@ -91,6 +92,12 @@ public final class HistoryCommand implements Callable<Integer> {
       line.append(",\"fee\":").append(transfer.fee());
     } else if (transfer.repeats()) {
       line.append(",\"repeats\":\"").append(transfer.originalId()).append('"');
+    }
+    for (int i = 0; i < transfer.further().size(); i++) {
+      Leg leg = transfer.further().get(i);
+      line.append(i == 0 ? ",\"further_legs\":[" : ",");
+      line.append("{\"account\":").append(leg.account()).append(",\"by\":").append(leg.by());
+      line.append(i + 1 < transfer.further().size() ? "}" : "}]");
     }
     line.append(",\"outcome\":\"").append(Words.name(transfer.outcome()));
     if (transfer.outcome() == Outcome.COMMITTED && transfer.version() > 0) {

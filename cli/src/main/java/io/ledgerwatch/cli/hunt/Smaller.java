@@ -152,6 +152,7 @@ final class Smaller {
     Bank bank = plan.bank();
     return LongStream.of(bank.accounts() / 100, bank.accounts() / 10)
         .filter(accounts -> accounts >= Math.max(MIN_ACCOUNTS, bank.terms().feeAccounts()))
+        .filter(accounts -> accounts >= bank.terms().mix().leastAccounts())
         .mapToObj(
             accounts ->
                 new Bank(

@@ -132,7 +132,7 @@ public final class Deployment implements AutoCloseable {
     try {
       deployment.connect();
       deployment
-          .claim(Math.max(accounts, plan.bank().accounts()), Doctor.FIRST_BALANCE)
+          .claim(Math.max(accounts, plan.bank().size()), Doctor.FIRST_BALANCE)
           .forEach(warning -> System.err.println("warning: " + warning));
       deployment.start(node -> !node.role().harness() && node.role() != Role.READER);
       return deployment;
@@ -231,7 +231,7 @@ public final class Deployment implements AutoCloseable {
 
   /** Empties the store's prefix for this run, and gives the adapter's warnings. */
   List<String> claim() {
-    return claim(plan.bank().accounts(), plan.bank().openingBalance(0));
+    return claim(plan.bank().size(), plan.bank().openingBalance(0));
   }
 
   private List<String> claim(long accounts, long firstBalance) {

@@ -5,6 +5,7 @@ import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.audit.Migration;
 import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Mix;
 import io.ledgerwatch.audit.workload.Terms;
 import io.ledgerwatch.cli.adapter.AdapterLoader;
 import io.ledgerwatch.cli.plan.Address;
@@ -61,6 +62,7 @@ public record Wiring(
           .add(StoreSettings.class, "layout", ShardLayout.NONE)
           .add(StoreSettings.class, "settings", Map.of())
           .add(StoreSettings.class, "style", Style.CONDITIONAL)
+          .add(Terms.class, "mix", Mix.PLAIN)
           .add(Wiring.class, "followers", List.of())
           .add(Wiring.class, "size", null);
 

@@ -5,6 +5,7 @@ import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.Mix;
 import io.ledgerwatch.hosted.HostedAdapter;
 import io.ledgerwatch.hosted.HostedStore;
 import io.ledgerwatch.hosted.Switch;
@@ -77,14 +78,18 @@ public record Plan(
 
   /** What the run asks of its store. */
   public StoreAdapter.Needs needs() {
+    Mix mix = bank.terms().mix();
     return new StoreAdapter.Needs(
-        bank.accounts(),
+        bank.size(),
         load.rate(),
         duration,
         harness.auditDelay().plus(pass.maxPause()),
         harness.workerNodes(),
         harness.auditors(),
-        bank.terms().fee() > 0);
+        bank.terms().fee() > 0,
+        bank.terms().mostRows(),
+        mix.holds() > 0,
+        mix.sharedLimits());
   }
 
   public HostedAdapter.Size size() {

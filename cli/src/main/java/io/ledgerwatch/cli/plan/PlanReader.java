@@ -51,11 +51,21 @@ final class PlanReader {
         "ingredients",
         "hooks");
     Ingredients ingredients = IngredientReader.read(root);
-    PlanTable bankTable = root.table("bank").only("accounts", "total");
+    PlanTable bankTable = root.table("bank").only("accounts", "total", "currencies");
     PlanTable loadTable =
         root.table("load")
             .only(
-                "workers", "rate", "skew", "max_amount", "style", "repeat", "fee", "fee_accounts");
+                "workers",
+                "rate",
+                "skew",
+                "max_amount",
+                "style",
+                "repeat",
+                "fee",
+                "fee_accounts",
+                "legs",
+                "holds",
+                "shared_limits");
     PlanTable pass = root.table("pass").only("min_load", "max_pause");
     long accounts = bankTable.whole("accounts", ACCOUNTS, 2, MAX_ACCOUNTS);
     Bank bank =
@@ -65,7 +75,7 @@ final class PlanReader {
             bankTable.whole("total", LEAST_BALANCE * Math.max(ACCOUNTS, accounts), 1, MAX_TOTAL),
             loadTable.decimal("skew", 0.9, 5),
             loadTable.whole("max_amount", 5, 1, MAX_AMOUNT),
-            terms(loadTable, accounts));
+            MixReader.addTo(terms(loadTable, accounts), root, accounts));
     Plan.Load load =
         new Plan.Load(loadTable.count("workers", 400, 1, MAX_WORKERS), rate(loadTable));
     Plan.Fleet fleet = FleetReader.read(root.table("fleet"));

@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.plan;
 
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.kit.Options;
+import io.ledgerwatch.audit.workload.Mix;
 import io.ledgerwatch.audit.workload.Terms;
 import io.ledgerwatch.report.Objectives;
 import io.ledgerwatch.wire.Json;
@@ -20,9 +21,10 @@ final class PlanTree {
   static JsonNode of(Plan plan) {
     ObjectNode root = Json.MAPPER.createObjectNode().put("seed", plan.seed());
     time(root, "duration", plan.duration());
-    root.putObject("bank")
-        .put("accounts", plan.bank().accounts())
-        .put("total", plan.bank().total());
+    ObjectNode bank =
+        root.putObject("bank")
+            .put("accounts", plan.bank().accounts())
+            .put("total", plan.bank().total());
     ObjectNode load = root.putObject("load").put("workers", plan.load().workers());
     if (plan.load().rate() == 0) {
       load.put("rate", "max");
@@ -38,6 +40,7 @@ final class PlanTree {
     if (terms.fee() > 0) {
       load.put("fee", terms.fee()).put("fee_accounts", terms.feeAccounts());
     }
+    mix(bank, load, terms.mix());
     ObjectNode harness =
         root.putObject("harness")
             .put("worker_nodes", plan.harness().workerNodes())
@@ -131,6 +134,18 @@ final class PlanTree {
     }
     if (effect.file() != null) {
       to.put("file", effect.file());
+    }
+  }
+
+  private static void mix(ObjectNode bank, ObjectNode load, Mix mix) {
+    if (mix.currencies() > 1) {
+      bank.put("currencies", mix.currencies());
+    }
+    if (mix.legs() > 2) {
+      load.put("legs", mix.legs());
+    }
+    if (mix.holds() > 0) {
+      load.put("holds", mix.holds()).put("shared_limits", mix.sharedLimits());
     }
   }
 

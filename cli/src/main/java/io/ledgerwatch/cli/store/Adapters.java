@@ -44,6 +44,7 @@ public final class Adapters {
     if (!plan.checks().isEmpty() && !adapter.takesChecks()) {
       throw new UsageException("checks: the store \"" + store.kind() + "\" cannot run queries");
     }
+    checkHolds(plan, adapter);
     telling("store", () -> validate(adapter, store.settings(), plan.needs(), mayStartPrograms));
     IngredientChecks ingredients = new IngredientChecks();
     ingredients.validate(store);
@@ -90,6 +91,24 @@ public final class Adapters {
           order.run();
           return subject;
         });
+  }
+
+  private static void checkHolds(Plan plan, StoreAdapter adapter) {
+    String store = "the store \"" + plan.store().kind() + "\"";
+    String noHolds = "load.holds: the adapter of %s does not take rows that come and go";
+    if (plan.needs().holds() && !adapter.takesHolds()) {
+      throw new UsageException(noHolds.formatted(store));
+    }
+    for (Follower follower : plan.followers()) {
+      if (plan.needs().holds() && !of(plan.store(), follower).takesHolds()) {
+        throw new UsageException(noHolds.formatted(subject(follower)));
+      }
+    }
+    if (plan.needs().reads() && !adapter.takesReads()) {
+      throw new UsageException(
+          "load.shared_limits: %s has no serializable transactions whose order Ledgerwatch can read"
+              .formatted(store));
+    }
   }
 
   private static void checkStyle(Plan.Store store, StoreAdapter adapter) {

@@ -31,7 +31,7 @@ final class WithoutLeftAccounts extends ForwardingStore {
 
   WithoutLeftAccounts(Store store, Bank bank, Supplier<LeftAccounts> known) {
     super(store);
-    accounts = bank.accounts();
+    accounts = bank.size();
     this.known = known;
   }
 

@@ -4,6 +4,7 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Capture;
+import io.ledgerwatch.audit.capture.MixTally;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Receipts;
@@ -17,6 +18,7 @@ import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -145,10 +147,26 @@ public final class CaptureCalls {
     out.unsigned(tally.watched().size());
     tally.watched().forEach(out::fixed);
     SlotTally slots = tally.slots();
-    return Codec.writeNumbers(out, tally.streams())
+    Codec.writeNumbers(out, tally.streams())
         .fixed(slots.reached())
         .fixed(slots.text())
         .unsigned(slots.forged());
+    MixTally mix = tally.mix();
+    return Codec.write(
+            Codec.writeNumbers(out, mix.kinds()),
+            mix.limited(),
+            (one, to) ->
+                to.unsigned(one.position()).unsigned(one.stream()).unsigned(one.sequence()))
+        .unsigned(mix.present());
+  }
+
+  private static MixTally mixTally(In in) {
+    return new MixTally(
+        Codec.map(in, In::unsigned),
+        Set.copyOf(
+            Codec.list(
+                in, one -> new MixTally.Placed(one.unsigned(), one.unsigned(), one.unsigned()))),
+        in.unsigned());
   }
 
   public static PieceTally pieceTally(In in) {
@@ -162,7 +180,8 @@ public final class CaptureCalls {
         in.unsigned(),
         Stream.generate(in::fixed).limit(in.unsigned()).collect(Collectors.toSet()),
         Codec.map(in, In::unsigned),
-        new SlotTally(in.fixed(), in.fixed(), in.unsigned()));
+        new SlotTally(in.fixed(), in.fixed(), in.unsigned()),
+        mixTally(in));
   }
 
   static Out write(Out out, Tally tally) {

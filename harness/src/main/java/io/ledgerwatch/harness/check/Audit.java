@@ -9,6 +9,8 @@ import io.ledgerwatch.audit.exhibit.LossExhibit;
 import io.ledgerwatch.audit.exhibit.SurvivorExhibit;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.judge.Filing;
+import io.ledgerwatch.audit.workload.OperationKind;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.ClosableLoop;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -16,6 +18,7 @@ import io.ledgerwatch.harness.capture.Released;
 import io.ledgerwatch.harness.facts.Chain;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.OperationCounts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.SlotTotals;
 import io.ledgerwatch.harness.reads.AreaNumbers;
@@ -65,6 +68,8 @@ public final class Audit {
   private final ListAudit lists;
   private final DoubtAudit doubts;
   private final PathAudit paths;
+  private final LimitAudit limits;
+  private final Map<OperationKind, Double> shares;
   private final QueryAudit queries;
   private final PieceAudit pieces;
   private final LoggedBalances balances;
@@ -114,6 +119,8 @@ public final class Audit {
     auditors.tallyApart(areas::of);
     lists = new ListAudit(layout, areas);
     doubts = new DoubtAudit(scope, auditors, windows, keeper);
+    limits = new LimitAudit(spec.bank(), layout, windows, keeper);
+    shares = new Workload(spec.bank()).shares();
     paths = new PathAudit(scope, store, keeper);
     PartAudit parts = new PartAudit(windows, this::advance);
     ledger =
@@ -432,7 +439,9 @@ public final class Audit {
                         || scope.nanoTime() - window.readAt > GATHERING_NANOS));
     if (latest.ordinal() > weighedThrough && latest.snapshots.size() < copies.size() && isQuiet()) {
       weighedThrough = latest.ordinal();
-      ledger.savedAt(latest).ifPresent(join -> checks.balances(latest, join));
+      if (ledger.savedAt(latest).filter(join -> checks.balances(latest, join)).isPresent()) {
+        limits.holdThrough(latest, false);
+      }
     }
   }
 
@@ -443,7 +452,8 @@ public final class Audit {
       return;
     }
     SlotTotals totals = slots.clear(progress, end).orElse(null);
-    if (totals != null) {
+    if (totals != null && limits.holdThrough(end, true)) {
+      countOperations(end);
       Tally rows = end.snapshots.values().iterator().next().total().rows();
       keeper.learn(
           Facts.of(
@@ -464,6 +474,14 @@ public final class Audit {
       windows.verify(end);
       judgeReads();
       keeper.learn(Facts.of(progress));
+    }
+  }
+
+  /** Another leader may have counted a part of the stretch, and then it is left out. */
+  private void countOperations(Window end) {
+    OperationCounts before = keeper.facts().part(OperationCounts.NONE);
+    if (!shares.isEmpty() && before.through() <= progress.window()) {
+      keeper.learn(Facts.of(before.plus(end.ordinal(), shares, kind -> checks.count(kind, end))));
     }
   }
 

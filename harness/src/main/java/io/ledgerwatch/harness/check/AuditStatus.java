@@ -159,6 +159,9 @@ public final class AuditStatus {
     checked.put(Check.TOTAL, snapshots);
     checked.put(Check.COMMITS, histories);
     checked.put(Check.CONTINUITY, snapshots);
+    if (checks.hasSharedLimits()) {
+      checked.put(Check.LIMIT, windows.position(windows.verified()));
+    }
     checked.put(Check.AGREEMENT, histories);
     checked.put(Check.LEDGER, position(ledger.cleared()));
     queries.heldThrough().ifPresent(position -> checked.put(Check.QUERY, position));

@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.OperationKind;
 import io.ledgerwatch.harness.facts.CopyCoverage;
 import io.ledgerwatch.harness.facts.CopyCoverage.Point;
 import io.ledgerwatch.harness.facts.CopyCoverage.Replaced;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** The total, commit, continuity and agreement checks, on tallies. */
 final class Checks {
@@ -56,6 +58,10 @@ final class Checks {
   /** For each copy, the sum of its latest snapshot less the bank's total. */
   Map<String, Long> drift() {
     return new LinkedHashMap<>(drift);
+  }
+
+  boolean hasSharedLimits() {
+    return bank.terms().mix().sharedLimits();
   }
 
   void history(String copy, Window window, TalliedRead reading) {
@@ -122,6 +128,16 @@ final class Checks {
     return holds;
   }
 
+  /**
+   * How many operations of a kind some copy's history shows, from the progress through a window.
+   */
+  long count(OperationKind kind, Window end) {
+    return layout.copies().stream()
+        .mapToLong(copy -> shown(copy, end, tally -> tally.mix().count(kind)))
+        .max()
+        .orElseThrow();
+  }
+
   /** What is covered once every check has passed through a window, on so many more transfers. */
   HistoryCoverage coveredThrough(Window end, long transfers) {
     return layout.copies().stream()
@@ -135,7 +151,8 @@ final class Checks {
     CopyCoverage sinceSnapshot = CopyCoverage.NONE;
     List<String> replacements = new ArrayList<>();
     long unread = transfers;
-    Predicate<String> complete = member -> transfersShown(member, end) >= transfers;
+    Predicate<String> complete =
+        member -> shown(member, end, tally -> tally.transfers().count()) >= transfers;
     for (Window window : windows.unverified()) {
       TalliedRead reading = window.histories.get(copy);
       if (window.ordinal() > end.ordinal() || reading == null) {
@@ -182,11 +199,11 @@ final class Checks {
     return true;
   }
 
-  private long transfersShown(String member, Window end) {
+  private long shown(String copy, Window end, ToLongFunction<PieceTally> count) {
     return windows.unverified().stream()
         .filter(window -> window.ordinal() <= end.ordinal())
-        .map(window -> window.histories.getOrDefault(member, TalliedRead.GAP))
-        .mapToLong(reading -> reading.total().transfers().count())
+        .map(window -> window.histories.getOrDefault(copy, TalliedRead.GAP).total())
+        .mapToLong(count)
         .sum();
   }
 

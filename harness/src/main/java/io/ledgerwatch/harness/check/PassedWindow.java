@@ -79,6 +79,7 @@ record PassedWindow(Heartbeat heartbeat, boolean snapshot, boolean common, Strin
         tally.malformed(),
         watched,
         Map.of(),
-        tally.slots());
+        tally.slots(),
+        tally.mix());
   }
 }

@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.capture.MixTally;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.SlotTally;
@@ -44,7 +45,8 @@ public final class Windows {
             0,
             Set.of(),
             Map.of(),
-            SlotTally.ZERO);
+            SlotTally.ZERO,
+            MixTally.ZERO);
     from.positions()
         .forEach(
             (copy, own) ->

@@ -16,7 +16,9 @@ public enum Duty {
   /** The total that the store itself gives, asked for after the load, and all before it. */
   OWN_TOTAL,
   /** Each of the copy's statements, asked after the load of every subject that it has. */
-  STATEMENTS;
+  STATEMENTS,
+  /** Enough commits of each kind of operation that is drawn. It lists kinds in place of copies. */
+  OPERATIONS;
 
   /** Why the facts do not show this check as done on a copy. No facts at all is such a reason. */
   List<Reason> undone(String copy, Setting setting, Facts facts) {
@@ -25,6 +27,7 @@ public enum Duty {
       case READS -> facts.part(Reading.NONE).doubts(setting, facts);
       case OWN_TOTAL -> facts.part(OwnSums.NONE).undone(copy);
       case STATEMENTS -> facts.part(Statements.NONE).undone(copy);
+      case OPERATIONS -> facts.part(OperationCounts.NONE).undone(copy);
       case DROPS -> facts.part(DropCounts.NONE).undone(copy, facts);
     };
   }

@@ -3,6 +3,8 @@ package io.ledgerwatch.harness.lead;
 import io.ledgerwatch.api.BankStatement;
 import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.workload.OperationKind;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.facts.Duty;
 import io.ledgerwatch.harness.facts.Owed;
@@ -17,7 +19,10 @@ final class Duties {
   static Owed of(RunSpec spec, Store store) {
     List<String> copies = store.copies();
     List<String> counting = copies.stream().filter(copy -> store.drops(copy).isPresent()).toList();
+    List<String> kinds =
+        new Workload(spec.bank()).shares().keySet().stream().map(OperationKind::plural).toList();
     return Owed.duty(Duty.HISTORY, copies)
+        .merge(kinds.isEmpty() ? Owed.NONE : Owed.duty(Duty.OPERATIONS, kinds))
         .merge(Owed.duty(Duty.DROPS, counting))
         .merge(
             Owed.duty(

@@ -172,8 +172,7 @@ final class CopyStateExaminer {
   /** Whether a follower that shows new heartbeats has every account and every transfer too. */
   private boolean keepsUp(CopyStateSearch search) {
     return search.log().lackedBy(search.copy()) == 0
-        && search.copy().accounts().stream().mapToLong(Rows::size).sum()
-            >= source.bank().accounts();
+        && search.copy().accounts().stream().mapToLong(Rows::size).sum() >= source.bank().size();
   }
 
   /** It takes another scan, which a run that may still pass is spared while its load runs. */

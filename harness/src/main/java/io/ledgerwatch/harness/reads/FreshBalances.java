@@ -124,7 +124,7 @@ final class FreshBalances {
   private long[] heartbeatAndColdest(long[] keys) {
     LongStream coldest =
         LongStream.of(keys)
-            .filter(Text::isAccount)
+            .filter(key -> key < bank.accounts())
             .distinct()
             .boxed()
             .sorted(Comparator.comparingLong(workload::rankOf).reversed())

@@ -121,8 +121,10 @@ final class FreshReads {
         long slot = batch.keys().get(last);
         long reached = Receipt.reached(Receipt.read(batch.values(), last));
         for (int i = last; i >= batch.firstWrite(t); i--) {
-          writes.add(
-              new Write(i, batch.keys().get(i), slot, reached, exact ? answers.version(t) : 0));
+          if (!batch.isRead(i)) {
+            writes.add(
+                new Write(i, batch.keys().get(i), slot, reached, exact ? answers.version(t) : 0));
+          }
         }
       }
     }

@@ -167,7 +167,7 @@ final class OrderChecks implements OrderedReads.Listener {
     int end =
         batch.payments().isEmpty() ? Math.min(committed.length, MAX_LEGS * TRANSFERS_FOR_A_LEG) : 0;
     for (int first = 0; first < end; first += TRANSFERS_FOR_A_LEG) {
-      // Each transfer writes its two accounts first.
+      // Each transfer writes two of its accounts first, and a hold is never the colder one.
       int coldest =
           IntStream.range(2 * first, 2 * Math.min(end, first + TRANSFERS_FOR_A_LEG))
               .boxed()

@@ -9,7 +9,10 @@ import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.reads.WorkerReads;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 
 /** Turns a round's intents into one read, and that read into transactions. */
@@ -44,7 +47,7 @@ abstract sealed class Batch permits RowBatch, PaymentBatch {
   static Batch of(Bank bank, Workload source, int capacity, boolean chains) {
     return bank.terms().custom()
         ? new PaymentBatch(source, capacity)
-        : new RowBatch(bank, capacity, chains);
+        : new RowBatch(bank, source, capacity, chains);
   }
 
   /**
@@ -59,8 +62,32 @@ abstract sealed class Batch permits RowBatch, PaymentBatch {
   /** Leaves out at least the transfers whose slot is not {@link #isOpen open}. */
   abstract Transactions build(LatestRows read, SlotWatch slots, WorkerReads reads);
 
+  /**
+   * A store may try the transactions of one call one after another. So those that must overlap go
+   * in a call each.
+   */
+  abstract int[] apart(Transactions built);
+
   /** Sends what was built. It never fails: what the store did not answer is unknown. */
-  CompletableFuture<Commits> send(Store store, Transactions built) {
+  final CompletableFuture<Commits> send(Store store, Transactions built) {
+    int[] apart = apart(built);
+    if (apart.length == 0) {
+      return call(store, built);
+    }
+    BitSet others = new BitSet();
+    others.set(0, built.size());
+    IntStream.of(apart).forEach(others::clear);
+    Commits all = new Commits(built.size());
+    return CompletableFuture.allOf(
+            Stream.concat(
+                    IntStream.of(apart).mapToObj(one -> new int[] {one}),
+                    Stream.of(others.stream().toArray()).filter(rest -> rest.length > 0))
+                .map(some -> call(store, built.only(some)).thenAccept(its -> all.put(some, its)))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(done -> all);
+  }
+
+  private static CompletableFuture<Commits> call(Store store, Transactions built) {
     int count = built.size();
     return store
         .commit(built)

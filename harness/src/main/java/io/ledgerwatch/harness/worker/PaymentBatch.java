@@ -1,10 +1,8 @@
 package io.ledgerwatch.harness.worker;
 
-import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Payment;
-import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
@@ -15,7 +13,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -83,55 +80,22 @@ final class PaymentBatch extends Batch {
     return batch;
   }
 
-  /**
-   * A store may make the payments of one call one after another. So those that share an id go in a
-   * call each, and overlap.
-   */
+  /** The payments that share an id. */
   @Override
-  CompletableFuture<Commits> send(Store store, Transactions built) {
+  int[] apart(Transactions built) {
     List<Payment> payments = built.payments();
     if (payments.stream().allMatch(one -> one.original() == null)) {
-      return super.send(store, built);
+      return new int[0];
     }
-    Commits all = new Commits(built.size());
-    return CompletableFuture.allOf(
-            calls(payments).stream()
-                .map(
-                    call ->
-                        super.send(store, built.only(call))
-                            .thenAccept(some -> copy(some, call, all)))
-                .toArray(CompletableFuture<?>[]::new))
-        .thenApply(done -> all);
-  }
-
-  private static List<int[]> calls(List<Payment> payments) {
     Map<String, List<Integer>> byId = new LinkedHashMap<>();
     for (int i = 0; i < payments.size(); i++) {
       byId.computeIfAbsent(payments.get(i).id(), none -> new ArrayList<>(1)).add(i);
     }
-    List<int[]> calls = new ArrayList<>();
-    byId.values().stream()
+    return byId.values().stream()
         .filter(same -> same.size() > 1)
         .flatMap(List::stream)
-        .forEach(one -> calls.add(new int[] {one}));
-    int[] others =
-        byId.values().stream()
-            .filter(same -> same.size() == 1)
-            .mapToInt(one -> one.get(0))
-            .toArray();
-    if (others.length > 0) {
-      calls.add(others);
-    }
-    return calls;
-  }
-
-  private static void copy(Commits some, int[] places, Commits into) {
-    for (int i = 0; i < places.length; i++) {
-      into.set(places[i], some.status(i), some.version(i));
-      into.sentTo(places[i], some.member(i));
-      int place = places[i];
-      some.heardAt(i).ifPresent(nanos -> into.heard(place, nanos));
-    }
+        .mapToInt(one -> one)
+        .toArray();
   }
 
   /**

@@ -5,9 +5,12 @@ import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.HoldPool;
 import io.ledgerwatch.audit.workload.Operation;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.reads.WorkerReads;
 import java.util.Arrays;
+import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -16,27 +19,37 @@ import org.agrona.collections.Long2LongHashMap;
  * <p>Of two transfers that build on the same read of an account, only one can commit. So the later
  * one is chained to the earlier, or else left out. The first such transfer in each round is sent
  * unchained, so that it conflicts: at a low rate rounds seldom overlap, and the store would then
- * never have a conflict to get wrong.
+ * never have a conflict to get wrong. Operations on a hold that were drawn as rivals are unchained
+ * too, and the first few of a round are sent in a call each, so that they race in the store.
  */
 final class RowBatch extends Batch {
+  private static final int MOST_APART = 4;
+
   private final Bank bank;
+  private final HoldPool holds;
+  private final Workload source;
   private final boolean chains;
 
-  /** The rows of each transfer: its legs, and then its slot. */
+  /** The rows of each transfer: its legs, any hold that must be absent, and its slot. */
   private final long[] keys;
 
   /** For each row, the earlier row of the same account that it is chained to. */
   private final int[] earlier;
 
+  /** The transfers that were drawn as rivals, and go in a call each. */
+  private final IntArrayList racing = new IntArrayList();
+
   private int rows;
   private boolean hasRival;
   private int noBalance = NONE;
 
-  RowBatch(Bank bank, int capacity, boolean chains) {
+  RowBatch(Bank bank, Workload source, int capacity, boolean chains) {
     super(capacity);
     this.bank = bank;
     this.chains = chains;
-    keys = new long[capacity * (Operation.MOST_LEGS + 1)];
+    this.source = source;
+    holds = bank.holds();
+    keys = new long[capacity * bank.terms().mostRows()];
     earlier = new int[keys.length];
   }
 
@@ -49,7 +62,10 @@ final class RowBatch extends Batch {
       earlier[row] = (int) lastRowOfAccount.get(keys[row]);
       shares |= earlier[row] != NONE;
     }
-    if (shares && !hasRival) {
+    if (racing.size() < MOST_APART && source.hasARival(stream.id(), intent.sequence())) {
+      Arrays.fill(earlier, rows, slot, NONE);
+      racing.addInt(size());
+    } else if (shares && !hasRival) {
       hasRival = true;
       Arrays.fill(earlier, rows, slot, NONE);
     } else if (shares && !chains) {
@@ -58,6 +74,10 @@ final class RowBatch extends Batch {
       for (int row = rows; row < slot; row++) {
         lastRowOfAccount.put(keys[row], row);
       }
+    }
+    long absent = holds.mustBeAbsentFor(intent);
+    if (absent >= 0) {
+      keys[slot++] = absent;
     }
     int transfer = take(intent, stream);
     keys[slot] = slotKey(transfer);
@@ -70,7 +90,7 @@ final class RowBatch extends Batch {
     return Arrays.copyOf(keys, rows);
   }
 
-  /** Also leaves out the transfers that would overdraw. */
+  /** Also leaves out the transfers that would overdraw, or that a hold's state rules out. */
   @Override
   Transactions build(LatestRows read, SlotWatch slots, WorkerReads reads) {
     Transactions batch = new Transactions(rows);
@@ -86,21 +106,37 @@ final class RowBatch extends Batch {
         long was = balance(batch, read, row + leg, lastWrite);
         noBalance = bank.isWithinLimits(was) ? noBalance : row + leg;
         balances[leg] = was + intent.move(keys[row + leg]);
-        payable &= bank.isWithinLimits(was) && bank.isWithinLimits(balances[leg]);
+        payable &=
+            bank.isWithinLimits(was)
+                && bank.isWithinLimits(balances[leg])
+                && bank.allows(keys[row + leg], balances[leg]);
       }
-      if (isOpen(transfer, read, row + legs, slots, reads) && payable) {
+      int slot = row + legs;
+      if (keys[slot] != slotKey(transfer)) {
+        payable &= Decimal.read(read.values(), slot++) == 0;
+      }
+      if (isOpen(transfer, read, slot, slots, reads) && payable) {
         for (int leg = 0; leg < legs; leg++) {
           write(batch, read, row + leg, lastWrite, text, Decimal.write(balances[leg], text, 0));
         }
-        writeReceipt(transfer, batch, read, row + legs);
+        if (slot > row + legs) {
+          batch.read(keys[slot - 1], read, slot - 1);
+        }
+        writeReceipt(transfer, batch, read, slot);
         batch.end();
       }
-      row += legs + 1;
+      row = slot + 1;
     }
     if (noBalance != NONE) {
       reads.noBalance(keysToRead(), read, noBalance);
     }
     return batch;
+  }
+
+  @Override
+  int[] apart(Transactions built) {
+    int[] sent = racing.stream().mapToInt(this::transaction).filter(one -> one != NONE).toArray();
+    return sent.length > 1 ? sent : new int[0];
   }
 
   @Override

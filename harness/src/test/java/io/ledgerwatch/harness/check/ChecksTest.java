@@ -14,6 +14,7 @@ import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.capture.MixTally;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.SlotTally;
@@ -363,6 +364,16 @@ class ChecksTest {
 
   private static PieceTally tally(Tally rows, long unreceipted, Tally transfers, long placed) {
     return new PieceTally(
-        rows, 0, unreceipted, 0, transfers, placed, 0, Set.of(), Map.of(), SlotTally.ZERO);
+        rows,
+        0,
+        unreceipted,
+        0,
+        transfers,
+        placed,
+        0,
+        Set.of(),
+        Map.of(),
+        SlotTally.ZERO,
+        MixTally.ZERO);
   }
 }

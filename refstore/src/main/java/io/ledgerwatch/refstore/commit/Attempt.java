@@ -45,6 +45,16 @@ record Attempt(Transactions batch, int transaction, boolean conflict, boolean he
     return -1;
   }
 
+  /** The first write that creates a row with a number in it; -1 if there is none. */
+  int insert() {
+    for (int write = first(); write < end(); write++) {
+      if (batch.expected().isAbsent(write) && after(write) > 0) {
+        return write;
+      }
+    }
+    return -1;
+  }
+
   boolean writes(long key) {
     for (int write = first(); write < end(); write++) {
       if (key(write) == key) {

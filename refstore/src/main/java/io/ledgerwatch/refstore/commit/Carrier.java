@@ -138,6 +138,9 @@ final class Carrier extends Tenure {
     }
     if (step > 0) {
       for (int i = batch.firstWrite(transaction); i < batch.endWrite(transaction); i++) {
+        if (batch.isRead(i)) {
+          continue;
+        }
         to.keys().add(batch.keys().get(i));
         to.values().add(batch.values(), i);
       }

@@ -9,11 +9,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The resolver's last step with its mistakes in. Each strikes only a transaction that has a leg up
- * and a leg down, and only where a client could see the difference.
+ * The resolver's last step with its mistakes in. Each strikes only a transaction that has a leg
+ * down, and a leg up or an inserted row, and only where a client could see the difference.
  */
 final class CommitBugs {
   private static final int REMEMBERED_ROWS = 1 << 16;
@@ -83,10 +84,10 @@ final class CommitBugs {
   }
 
   private long decide(Attempt attempt, Draft draft) {
-    if (attempt.leg(1) >= 0 && attempt.leg(-1) >= 0) {
+    if (attempt.leg(-1) >= 0) {
       for (Switches.Order order : switches.orders()) {
-        boolean applies = attempt.conflict() == (order.bug() == Bug.LOST_UPDATE);
-        long told = applies ? strike(order.bug(), attempt, draft) : PASSED_OVER;
+        long told =
+            applies(order.bug(), attempt) ? strike(order.bug(), attempt, draft) : PASSED_OVER;
         if (told != PASSED_OVER) {
           switches.strike(order, draft.version());
           return told;
@@ -94,6 +95,12 @@ final class CommitBugs {
       }
     }
     return attempt.conflict() ? REFUSED : draft.add(attempt.batch(), attempt.transaction());
+  }
+
+  private static boolean applies(Bug bug, Attempt attempt) {
+    boolean needsAnInsert = bug == Bug.LOST_INSERT || bug == Bug.WRITE_SKEW;
+    return attempt.conflict() == (bug == Bug.LOST_UPDATE || bug == Bug.WRITE_SKEW)
+        && (needsAnInsert ? attempt.insert() : attempt.leg(1)) >= 0;
   }
 
   private long strike(Bug bug, Attempt attempt, Draft draft) {
@@ -104,6 +111,11 @@ final class CommitBugs {
           losesAnUpdate(attempt, draft)
               ? draft.add(attempt.batch(), attempt.transaction())
               : PASSED_OVER;
+      case WRITE_SKEW ->
+          missesARow(attempt, draft)
+              ? draft.add(attempt.batch(), attempt.transaction())
+              : PASSED_OVER;
+      case LOST_INSERT -> without(attempt, attempt.insert(), draft).end();
       case LOST_ACKED_COMMIT -> attempt.heard() ? draft.end() : PASSED_OVER;
       case ABORTED_BUT_APPLIED -> attempt.heard() ? applyAndRefuse(attempt, draft) : PASSED_OVER;
       case TORN_COMMIT -> without(attempt, credit, draft).end();
@@ -135,6 +147,14 @@ final class CommitBugs {
       }
     }
     return overwrites;
+  }
+
+  /** Only reads may conflict, and each must have found no row where there is one now. */
+  private boolean missesARow(Attempt attempt, Draft draft) {
+    Transactions batch = attempt.batch();
+    return IntStream.range(attempt.first(), attempt.end())
+        .filter(write -> draft.conflictsWith(batch, write))
+        .allMatch(write -> batch.isRead(write) && current.containsKey(attempt.key(write)));
   }
 
   private long tearOff(Attempt attempt, int credit, Draft draft) {

@@ -57,8 +57,10 @@ final class Draft {
   }
 
   void copy(Transactions batch, int write) {
-    note(batch.keys().get(write));
-    writes.values().add(batch.values(), write);
+    if (!batch.isRead(write)) {
+      note(batch.keys().get(write));
+      writes.values().add(batch.values(), write);
+    }
   }
 
   void write(long key, byte @Nullable [] value) {

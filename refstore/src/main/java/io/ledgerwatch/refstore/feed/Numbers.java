@@ -17,22 +17,23 @@ public final class Numbers {
   }
 
   /**
-   * What a receipt's transfer moved; 0 if it does not say. That is its last number, and if that is
-   * a fee, the amount two before it as well.
+   * What a receipt's transfer moved; 0 if it does not say. That is its fourth number, with any fee
+   * and any further credits, which are every second number after it.
    */
   public static long amount(Values values, int i) {
     byte[] bytes = values.array();
-    int start = values.offset(i);
-    int end = start + values.length(i);
-    int spaces = 0;
-    long beforeFee = 0;
-    for (int at = start; at < end; at++) {
-      if (bytes[at] == ' ') {
-        beforeFee = ++spaces == 4 ? read(bytes, start, at) : beforeFee;
+    int end = values.offset(i) + values.length(i);
+    long amount = 0;
+    for (int start = values.offset(i), at = start, place = 0; at <= end; at++) {
+      if (at == end || bytes[at] == ' ') {
+        if (place >= 3 && place % 2 == 1 && start < at) {
+          amount += Math.max(0, read(bytes, bytes[start] == '+' ? start + 1 : start, at));
+        }
+        place++;
         start = at + 1;
       }
     }
-    return Math.max(0, read(bytes, start, end)) + (spaces == 5 ? Math.max(0, beforeFee) : 0);
+    return amount;
   }
 
   public static byte[] text(Object value) {

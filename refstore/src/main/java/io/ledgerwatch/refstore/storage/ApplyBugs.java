@@ -5,6 +5,7 @@ import io.ledgerwatch.api.Values;
 import io.ledgerwatch.mvstore.Table;
 import io.ledgerwatch.refstore.feed.Numbers;
 import io.ledgerwatch.refstore.storage.IncomingCommit.Value;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -115,6 +116,45 @@ final class ApplyBugs {
     @Override
     boolean owesWrites() {
       return late != null;
+    }
+  }
+
+  /** Writes a deleted row's last value again, with a commit of a later position. */
+  static final class Resurrected extends SingleCommitBug {
+    /** The rows that have been deleted since it was armed, with what each has held since. */
+    private final Map<Long, Value> comeAndGo = new HashMap<>();
+
+    private Map.@Nullable Entry<Long, Value> deleted;
+    private long deletedAt;
+
+    Resurrected(Order order) {
+      super(order);
+    }
+
+    @Override
+    void act(IncomingCommit commit, boolean due, Consumer<IncomingCommit> next) {
+      if (deleted != null && commit.writes.containsKey(deleted.getKey())) {
+        deleted = null;
+      }
+      commit.writes.forEach((key, value) -> note(key, value, commit.version));
+      if (due && deleted != null && commit.version >= deletedAt + shard.step()) {
+        commit.writes.put(deleted.getKey(), deleted.getValue());
+        strike(commit, List.of(deleted.getKey()));
+        deleted = null;
+      }
+      next.accept(commit);
+    }
+
+    private void note(long key, Value value, long version) {
+      if (!value.isAbsent()) {
+        comeAndGo.computeIfPresent(key, (same, was) -> Value.of(Numbers.text(value.number())));
+        return;
+      }
+      Value was = comeAndGo.put(key, Value.of(null));
+      if (deleted == null && was != null && !was.isAbsent()) {
+        deleted = Map.entry(key, was);
+        deletedAt = version;
+      }
     }
   }
 

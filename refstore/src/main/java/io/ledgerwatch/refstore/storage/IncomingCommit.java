@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One version on its way into a copy, in a form that a bug can change. */
 final class IncomingCommit {
@@ -25,7 +26,7 @@ final class IncomingCommit {
 
   /** One entry of a column. */
   record Value(Values column, int index) {
-    static Value of(byte[] bytes) {
+    static Value of(byte @Nullable [] bytes) {
       Values column = new Values(1);
       column.add(bytes);
       return new Value(column, 0);
@@ -34,6 +35,10 @@ final class IncomingCommit {
     /** The number that it holds, or {@link Numbers#NONE}. */
     long number() {
       return Numbers.read(column, index);
+    }
+
+    boolean isAbsent() {
+      return column.isAbsent(index);
     }
 
     boolean same(Value other) {

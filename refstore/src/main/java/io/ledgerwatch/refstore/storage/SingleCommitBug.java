@@ -38,6 +38,7 @@ abstract class SingleCommitBug implements ArmedBug {
       case SKIPPED_STREAM_ENTRY, SKIPPED_REPLICA_ENTRY -> new ApplyBugs.Skipped(order);
       case SILENT_CORRUPTION -> new ApplyBugs.StrayWrite(order);
       case LATE_LEG -> new ApplyBugs.LateLeg(order);
+      case RESURRECTED_ROW -> new ApplyBugs.Resurrected(order);
       case BIT_ROT -> new ApplyBugs.BitRot(order);
       case SLIPPED_NUMBERS -> new ApplyBugs.Slipped(order);
       case ROUNDED_BALANCE -> new StreamBugs.Rounded(order);

@@ -140,6 +140,7 @@ public record Page(Report report) {
       case LEDGER -> "The store's receipts match the intents and outcomes in the log.";
       case PROBE -> "What workers and auditors read, all through the run, matches the history.";
       case HEARTBEAT -> "Each heartbeat builds on the last one that was acknowledged.";
+      case LIMIT -> "Two holds that share a limit never exist at once.";
       case SUM -> "The total that the store itself gives is the bank's.";
       case STATEMENT -> "Each statement has one answer, however a copy is asked for it.";
       case QUERY -> "The plan's own checks give no row on any member.";

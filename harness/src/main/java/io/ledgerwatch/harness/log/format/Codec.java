@@ -5,11 +5,13 @@ import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.workload.Leg;
 import io.ledgerwatch.audit.workload.Operation;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -122,14 +124,19 @@ public final class Codec {
     return intent(in.unsigned(), in);
   }
 
-  /** No plain transfer is for 0, so a 0 in place of the amount says that more follows. */
+  /**
+   * No plain transfer is for 0, so a 0 in place of the amount says that more follows. With neither
+   * a fee nor an original, the number of further legs stands in the fee account's place.
+   */
   static void writeLegs(Operation legs, Out out) {
     out.unsigned(legs.from()).unsigned(legs.to());
     if (legs.plain()) {
       out.unsigned(legs.amount());
     } else {
       out.unsigned(0).unsigned(legs.amount());
-      out.unsigned(legs.feeAccount()).unsigned(legs.fee()).unsigned(legs.back());
+      out.unsigned(legs.further().isEmpty() ? legs.feeAccount() : legs.further().size());
+      out.unsigned(legs.fee()).unsigned(legs.back());
+      legs.further().forEach(leg -> out.unsigned(leg.account()).signed(leg.by()));
     }
   }
 
@@ -137,10 +144,19 @@ public final class Codec {
     long from = in.unsigned();
     long to = in.unsigned();
     long amount = in.unsigned();
-    return amount != 0
-        ? new Receipt(sequence, from, to, amount)
-        : new Receipt(
-            sequence, from, to, in.unsigned(), in.unsigned(), in.unsigned(), in.unsigned());
+    if (amount != 0) {
+      return new Receipt(sequence, from, to, amount);
+    }
+    amount = in.unsigned();
+    long accountOrCount = in.unsigned();
+    long fee = in.unsigned();
+    long back = in.unsigned();
+    if ((fee | back) != 0) {
+      return new Receipt(sequence, from, to, amount, accountOrCount, fee, back);
+    }
+    Leg[] further = new Leg[(int) Math.min(accountOrCount, Operation.MOST_LEGS - 2)];
+    Arrays.setAll(further, leg -> new Leg(in.unsigned(), in.signed()));
+    return new Receipt(sequence, from, to, amount, List.of(further));
   }
 
   public static void write(Out out, Counts counts) {

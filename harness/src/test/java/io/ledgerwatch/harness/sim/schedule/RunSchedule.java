@@ -10,6 +10,9 @@ import io.ledgerwatch.audit.copy.KeptReceipts;
 import io.ledgerwatch.audit.evidence.Evidence;
 import io.ledgerwatch.audit.evidence.Replay;
 import io.ledgerwatch.audit.evidence.UnreadableEvidenceException;
+import io.ledgerwatch.audit.workload.HoldRows;
+import io.ledgerwatch.audit.workload.OperationKind;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.auditor.AuditorNode;
@@ -229,6 +232,10 @@ public abstract class RunSchedule extends Schedule {
       world.mark("inconclusive: no member kept its history");
       return;
     }
+    if (lacksOnlyAKindThatNeverCommitted(report)) {
+      world.mark("inconclusive: a kind never committed");
+      return;
+    }
     require(report.ending().verdict() == Verdict.PASS, Invariant.SETTLES, "no pass", report);
     requireEarned(report);
   }
@@ -266,6 +273,27 @@ public abstract class RunSchedule extends Schedule {
                                 .anyMatch(one -> one.fromNanos() <= at && at < one.untilNanos())));
   }
 
+  private List<OperationKind> kindsThatNeverCommitted() {
+    return new Workload(spec.bank())
+        .shares().keySet().stream()
+            .filter(
+                kind ->
+                    cluster.transfersAfter(0).stream()
+                        .noneMatch(one -> one.kind(spec.bank()) == kind))
+            .toList();
+  }
+
+  private boolean lacksOnlyAKindThatNeverCommitted(RunState report) {
+    List<Reason> reasons = report.ending().reasons();
+    List<OperationKind> never = kindsThatNeverCommitted();
+    return !reasons.isEmpty()
+        && reasons.stream()
+            .allMatch(
+                one ->
+                    never.stream()
+                        .anyMatch(kind -> one.text().startsWith("Only 0 " + kind.plural())));
+  }
+
   private boolean lacksOnlyReplies(RunState report) {
     return hasLostReplies()
         && report.ending().reasons().stream()
@@ -279,7 +307,8 @@ public abstract class RunSchedule extends Schedule {
     require(
         pass.verifiedTransfers() == commits
             && pass.counts().committed() == commits
-            && pass.counts().unknown() == 0,
+            && pass.counts().unknown() == 0
+            && kindsThatNeverCommitted().isEmpty(),
         Invariant.PASS_EARNED,
         commits + " commits",
         pass);
@@ -295,7 +324,7 @@ public abstract class RunSchedule extends Schedule {
 
   @Override
   public Store connect(SimNode node) {
-    return cluster.connect(node);
+    return HoldRows.over(cluster.connect(node), spec.bank());
   }
 
   @Override

@@ -140,6 +140,9 @@ public enum Bug {
     if (other < 0 && (this == SILENT_CORRUPTION || this == MISROUTED_CREDIT)) {
       return null;
     }
+    if (cluster.bank.holds().of(transfer) >= 0 && needsBalances()) {
+      return null;
+    }
     switch (this) {
       case LOST_UPDATE, ROUNDED_BALANCE ->
           writes.set(at, new Write(credit.key(), plus(credit.value(), DAMAGE)));
@@ -149,8 +152,7 @@ public enum Bug {
       case MISROUTED_CREDIT ->
           writes.set(at, new Write(other, plus(primary.value(other), transfer.amount())));
       case MISSING_ROW -> writes.set(at, new Write(credit.key(), null));
-      case EXTRA_ROW ->
-          writes.add(0, new Write(cluster.bank.accounts() + plant.struck.size(), "0"));
+      case EXTRA_ROW -> writes.add(0, new Write(cluster.bank.size() + plant.struck.size(), "0"));
       case GARBLED_ROW ->
           writes.set(at, new Write(credit.key(), cluster.world.chance(0.5) ? "NaN" : "-1"));
       case SILENT_CORRUPTION -> writes.add(0, new Write(other, plus(primary.value(other), DAMAGE)));
@@ -177,6 +179,14 @@ public enum Bug {
       cluster.endStep();
     }
     return commit;
+  }
+
+  /** On a hold, these would leave another shape than the one that they are named for. */
+  private boolean needsBalances() {
+    return this == LOST_UPDATE
+        || this == ROUNDED_BALANCE
+        || this == MISSING_ROW
+        || this == APPLIED_TWICE;
   }
 
   private static Stream<Commit> recent(Cluster cluster) {

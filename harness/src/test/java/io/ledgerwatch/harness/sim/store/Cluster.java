@@ -10,19 +10,23 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.HoldPool;
 import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.SimStore;
 import io.ledgerwatch.harness.sim.engine.World;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -65,6 +69,12 @@ public final class Cluster {
 
   /** What becomes of each copy's own total; null if the store offers none. */
   public BiFunction<String, OwnTotal.Answer, OwnTotal.Answer> summing;
+
+  /** Whether a transaction commits though a row that it only read has changed. */
+  public boolean allowsWriteSkew;
+
+  /** The rows to which it refuses every write. */
+  public LongPredicate refusedKeys = key -> false;
 
   /** Whether a read says when each row was written. */
   public boolean datesRows = true;
@@ -124,6 +134,26 @@ public final class Cluster {
   /** The transfers above a version, in order. */
   public List<Commit> transfersAfter(long after) {
     return log.stream().filter(commit -> commit.isTransfer() && commit.version > after).toList();
+  }
+
+  /** The first version that leaves both holds of a shared limit in the store. */
+  public OptionalLong firstBrokenLimit() {
+    HoldPool holds = bank.holds();
+    Set<Long> present = new HashSet<>();
+    for (int i = 0; i < log.size(); i++) {
+      for (Commit.Write write : log.get(i).writes) {
+        if (write.value() == null) {
+          present.remove(write.key());
+        } else if (holds.sharesALimit(write.key())) {
+          present.add(write.key());
+        }
+      }
+      boolean endsAVersion = i + 1 == log.size() || log.get(i + 1).version != log.get(i).version;
+      if (endsAVersion && present.stream().map(holds::partner).anyMatch(present::contains)) {
+        return OptionalLong.of(log.get(i).version);
+      }
+    }
+    return OptionalLong.empty();
   }
 
   public void arm(Plant plant) {
@@ -328,11 +358,17 @@ public final class Cluster {
     List<Commit.Write> writes = new ArrayList<>();
     for (int i = batch.firstWrite(t); i < batch.endWrite(t); i++) {
       long key = batch.keys().get(i);
-      if ((life << LIFE_SHIFT | writtenAt.getOrDefault(key, 0L)) > batch.stamps().get(i)) {
+      if (batch.isRead(i) && allowsWriteSkew) {
+        continue;
+      }
+      if (refusedKeys.test(key)
+          || (life << LIFE_SHIFT | writtenAt.getOrDefault(key, 0L)) > batch.stamps().get(i)) {
         refuse(batch, t, reply);
         return;
       }
-      writes.add(new Commit.Write(key, Text.of(batch.values(), i)));
+      if (!batch.isRead(i)) {
+        writes.add(new Commit.Write(key, Text.of(batch.values(), i)));
+      }
     }
     Commit commit =
         batch.payments().isEmpty()

@@ -6,6 +6,8 @@ import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.audit.workload.OperationKind;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -67,7 +69,11 @@ public final class Commit {
   }
 
   public long amount() {
-    return receipt.amount() + receipt.fee();
+    return receipt.moved();
+  }
+
+  public OperationKind kind(Bank bank) {
+    return OperationKind.of(bank, receipt);
   }
 
   public boolean isAcknowledged() {

@@ -133,9 +133,7 @@ public final class Plant {
             : null;
     if (bad != null) {
       struck.add(bad);
-      accounts.addAll(
-          List.of(
-              commit.receipt.from(), commit.receipt.to(), bad.receipt.from(), bad.receipt.to()));
+      Stream.of(commit.receipt, bad.receipt).forEach(one -> accounts.addAll(one.accounts()));
       note();
     }
     return bad != null;
