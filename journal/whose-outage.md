@@ -16,3 +16,8 @@ A worker that has orders from a leader is not cut off, so its waits always count
 commit. Both cases now give the harness the whole outage, and the ten earlier simulations of real outages are still right to half a second.
 
 If every node that can lead is cut off from the store, and the workers cannot log, no heartbeat commits anywhere. Nothing refutes the lone word then.
+
+## A pause of the store during such a cut
+
+A tester saw two pauses of the reference store, while log nodes were cut off, reported as over a second longer than the pause. No independent client ran beside them, and the store needs time to elect a leader after a pause.
+With such a client, two pauses of 4 s were gaps of 4.3 s each, and the report gave 4.3 and 4.6 s. In 24 simulated runs the report was within half a second. So nothing was changed, and the simulation is kept as a test.

@@ -1,6 +1,6 @@
 # Outages on shards are given too long
 
-- **Found by** the promise check, on starved cores. One cause is mended, and the bug is still open.
+- **Found by** the promise check, on starved cores. Two causes are mended.
 - **Measured** once, on two shards of three members and four busy cores. An independent client began a transaction on three random rows every 80 ms, each on a thread of its own.
 
 | killed | the client's longest gap | the report |
@@ -38,3 +38,14 @@ Run 3 had three clients in one process, which overloaded the cores, and it was s
 - **A likely cause.** `Trickle` halves its pace once eight tries are open, and tries on the dead shard stay open for 3 s. A worker node then makes 19 tries in those seconds, where the client makes 30. `TrickleTest` shows that, and is expected to fail. Full pace needs about 50 open tries, with a slot and a thread for each, and has not been tried.
 - **Chance remains** at any pace. Two clients with the same rate would also differ, as their lucky transfers come at other moments. A figure that is exact to half a second would have to be kept for each shard.
 - **After the routers' restart** the report agreed three times, and was 1.5 s longer once. The cause is not known. Each process's driver looks for its routers at its own moments, which may explain part of it.
+
+## At full pace
+
+On a store with shards, `Trickle` now keeps its pace with up to 56 tries open, and reads have 64 threads. `TrickleTest` passes. One run on two shards, with one worker node, gave these gaps in seconds.
+
+| killed | the client | the report |
+|---|---|---|
+| both routers | 3.8, 3.7, 3.9, 2.7 | 4.0, 3.8, 4.0, 2.7 |
+| one shard's primary, longest gap | 2.4, 2.8, 1.0, 1.4 | 1.3, 3.6, 1.2, 1.4 |
+
+The report is no longer always the longer one. What is left goes both ways, and is the luck of which transfers avoid the shard that is down. Neither figure can exceed the time for which that shard was out.

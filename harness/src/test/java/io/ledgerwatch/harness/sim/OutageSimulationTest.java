@@ -20,6 +20,7 @@ import io.ledgerwatch.harness.sim.schedule.Schedules;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** The store is out for a while, and the report must say so whatever the harness goes through. */
@@ -87,6 +88,11 @@ class OutageSimulationTest {
   }
 
   @Test
+  void aPauseOfTheStoreWhileTheLogIsCutOffIsGivenItsOwnLength() {
+    Schedules.requireAllHold(4, seed -> new Out(seed, Trouble.PAUSED_WITH_NO_LOG));
+  }
+
+  @Test
   void timeInWhichTheAdapterAsksNothingIsNotTheStores() {
     Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.ADAPTER_HOLDS_BACK));
   }
@@ -98,6 +104,8 @@ class OutageSimulationTest {
      * The store is never out, but the log nodes and one auditor are cut off from it and all else.
      */
     LOG_IS_CUT_OFF,
+    /** The log nodes are cut off, and for a part of that time the store stands still. */
+    PAUSED_WITH_NO_LOG,
     /** The store is never out, but the log nodes stand still while one worker is cut off. */
     WORKER_IS_CUT_OFF,
     /** As {@link #ROUNDS_HANG}, but for 600 ms, in which no commit is answered either. */
@@ -127,6 +135,7 @@ class OutageSimulationTest {
 
     private final Trouble trouble;
     private boolean out;
+    private CompletableFuture<Void> resumed = CompletableFuture.completedFuture(null);
 
     Out(long seed, Trouble trouble) {
       super(seed, false);
@@ -157,6 +166,13 @@ class OutageSimulationTest {
                   .forEach(this::cutOff);
               return;
             }
+            if (trouble == Trouble.PAUSED_WITH_NO_LOG) {
+              spec.logGroups().forEach(group -> group.forEach(this::cutOff));
+              long start = 1 + world.random().nextLong(CUT_MILLIS - outMillis());
+              after(start, () -> resumed = new CompletableFuture<>());
+              after(start + outMillis(), () -> resumed.complete(null));
+              return;
+            }
             if (trouble == Trouble.WORKER_IS_CUT_OFF) {
               cutOff(spec.workerNodes().get(0));
               spec.logGroups().forEach(group -> group.forEach(this::freeze));
@@ -179,6 +195,7 @@ class OutageSimulationTest {
         case BRIEF -> 600;
         case ROUNDS_HANG -> 900;
         case TRICKLE_HANGS -> 2000;
+        case PAUSED_WITH_NO_LOG -> 4000;
         default -> OUT_MILLIS;
       };
     }
@@ -218,12 +235,16 @@ class OutageSimulationTest {
       world.after(millis * World.MILLISECOND, step);
     }
 
+    private <T> CompletableFuture<T> afterThePause(Supplier<CompletableFuture<T>> call) {
+      return resumed.isDone() ? call.get() : resumed.thenCompose(now -> call.get());
+    }
+
     @Override
     public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
         @Override
         public CompletableFuture<Commits> commit(Transactions batch) {
-          return super.commit(batch)
+          return afterThePause(() -> super.commit(batch))
               .thenCompose(
                   reply ->
                       out && trouble == Trouble.BRIEF
@@ -234,7 +255,7 @@ class OutageSimulationTest {
         @Override
         public CompletableFuture<LatestRows> readLatest(long[] keys) {
           if (!out) {
-            return super.readLatest(keys);
+            return afterThePause(() -> super.readLatest(keys));
           }
           if (trouble == Trouble.ADAPTER_HOLDS_BACK) {
             return CompletableFuture.failedFuture(
