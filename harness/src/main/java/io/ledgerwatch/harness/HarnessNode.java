@@ -85,7 +85,9 @@ public final class HarnessNode implements AutoCloseable {
   }
 
   private void startWorkers(TenthsFile tenths) {
-    ThreadLoop loop = loop("workers");
+    // The workers never block, so they can share a node's only network thread.
+    ThreadLoop loop = network.loop("workers");
+    loops.add(loop);
     loop.execute(
         () -> {
           QuorumLog log = new QuorumLog(spec, network, loop);
