@@ -49,11 +49,13 @@ final class ListTallies {
   /**
    * What one step of the reader listed.
    *
+   * @param summed the fingerprint of receipts that are no longer among its pages
    * @param before the copy's state at some time before
    * @param unbroken whether the copy has answered with no error or silence since the step before
    */
   private record Listed(
       List<Changes> pages,
+      long summed,
       long after,
       long through,
       boolean allAccounts,
@@ -136,9 +138,20 @@ final class ListTallies {
     if (held.stream().mapToLong(step -> CopyCalls.count(step.pages)).sum() > MOST_HELD_CHANGES) {
       skip();
     }
-    held.add(new Listed(pages, after, through, allAccounts, stateBeforeStep, unbroken));
+    boolean marked = area.wholeCopy() && !marks(pages).isEmpty();
+    // A step with no heartbeat lies within one stretch. Under a heavy load only its sum is kept.
+    boolean sumsUp = area.wholeCopy() && !marked && !allAccounts;
+    held.add(
+        new Listed(
+            sumsUp ? List.of() : pages,
+            sumsUp ? sums(pages, false).receipts() : 0,
+            after,
+            through,
+            allAccounts,
+            stateBeforeStep,
+            unbroken));
     stateBeforeStep = state;
-    hasHeartbeat |= area.wholeCopy() && !marks(pages).isEmpty();
+    hasHeartbeat |= marked;
     if (!busy && (area.wholeCopy() ? hasHeartbeat : loop.nanoTime() - lookedAt >= LOOK_NANOS)) {
       endStretches();
     }
@@ -201,7 +214,8 @@ final class ListTallies {
             copy.copy(), area.parts(), from.position, end.position, from.heartbeat, end.heartbeat);
     List<Changes> first = between(pages(steps), from.position, end.position);
     boolean allAccounts = steps.stream().allMatch(Listed::allAccounts);
-    ListedSums sums = sums(first, allAccounts);
+    ListedSums sums =
+        sums(first, allAccounts).plusReceipts(steps.stream().mapToLong(Listed::summed).sum());
     CopyState before = steps.get(0).before;
     boolean hasTokens = Lives.goesForward(before) && Lives.goesForward(state);
     if (hasTokens && tokens(before).equals(tokens(state))) {

@@ -33,6 +33,10 @@ public record ListedSums(long receipts, @Nullable Accounts accounts) {
     return new ListedSums(tally.transfers().fingerprint(), allAccounts ? accounts : null);
   }
 
+  ListedSums plusReceipts(long fingerprint) {
+    return new ListedSums(receipts + fingerprint, accounts);
+  }
+
   public ListedSums plus(ListedSums other) {
     return new ListedSums(
         receipts + other.receipts,

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,7 @@ class ListTalliesTest {
   private final MisreadStore store = new MisreadStore(world, BANK);
   private Changes second = listed(true);
   private boolean unbroken = true;
+  private boolean inSlices;
 
   ListTalliesTest() {
     store.state = inTerm("1");
@@ -44,6 +46,15 @@ class ListTalliesTest {
   void aLegThatWasFilledInLaterShowsThoughTheNextWriteHadCoveredIt() {
     assertThat(contradictsTheAudit(listed(true), () -> {})).isFalse();
     assertThat(contradictsTheAudit(listed(false), () -> {})).isTrue();
+  }
+
+  @Test
+  void underAHeavyLoadATransferThatWasFilledInLaterShowsInAnyStep() {
+    inSlices = true;
+
+    assertThat(contradictsTheAudit(listed(true), () -> {})).isFalse();
+    assertThat(contradictsTheAudit(without(11), () -> {})).isTrue();
+    assertThat(contradictsTheAudit(without(12), () -> {})).isTrue();
   }
 
   @Test
@@ -102,7 +113,12 @@ class ListTalliesTest {
     }
     told.clear();
     meanwhile.run();
-    tallies.take(List.of(first), 10, 13, true, unbroken);
+    if (inSlices) {
+      tallies.take(List.of(only(first, version -> version == 11)), 10, 11, false, unbroken);
+      tallies.take(List.of(only(first, version -> version > 11)), 11, 13, false, unbroken);
+    } else {
+      tallies.take(List.of(first), 10, 13, true, unbroken);
+    }
     world.run(Duration.ofSeconds(1));
 
     Tallier audit = new Tallier(BANK);
@@ -115,10 +131,13 @@ class ListTalliesTest {
   }
 
   private static Changes without(long commit) {
-    Changes all = listed(true);
+    return only(listed(true), version -> version != commit);
+  }
+
+  private static Changes only(Changes all, LongPredicate versions) {
     Changes rest = new Changes(8);
     IntStream.range(0, all.size())
-        .filter(i -> all.versions().get(i) != commit)
+        .filter(i -> versions.test(all.versions().get(i)))
         .forEach(i -> rest.add(all, i));
     return rest;
   }
