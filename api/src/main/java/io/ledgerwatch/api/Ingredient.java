@@ -27,6 +27,25 @@ public record Ingredient(
     return new Ingredient(name, kind, pick, sql, onFollower, true);
   }
 
+  /** Refuses what only a SQL store can run, for an adapter that is none. */
+  public void requireNoQueries() {
+    if (kind == Kind.STATEMENT || !pick.isEmpty() || onFollower) {
+      throw new IllegalArgumentException(
+          "the ingredient \"%s\" is a statement, has a pick or runs on a follower, which only a SQL store can do"
+              .formatted(name));
+    }
+  }
+
+  /** Whether a job goes on if this statement fails, as the undoing of what is not there does. */
+  public static boolean mayFail(String statement) {
+    return statement.startsWith("?");
+  }
+
+  /** A job's statement without that mark. */
+  public static String text(String statement) {
+    return mayFail(statement) ? statement.substring(1) : statement;
+  }
+
   /** When its statements are run. */
   public enum Kind {
     /** It changes the accounts of a transfer, inside that transfer's transaction. */

@@ -1,6 +1,7 @@
 package io.ledgerwatch.etcd;
 
 import io.ledgerwatch.api.Electing;
+import io.ledgerwatch.api.IngredientSupport;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.MemberInfo;
@@ -75,7 +76,7 @@ public final class EtcdAdapter implements StoreAdapter {
     KeySpace keys = new KeySpace(settings.prefix());
     List<EtcdConnection> connections = EtcdCluster.of(settings).members();
     connections.forEach(EtcdConnection::connect);
-    EtcdWriter writer = new EtcdWriter(connections, keys, options);
+    EtcdWriter writer = new EtcdWriter(connections, keys, settings);
     ProgressRequests trusted = options.trustProgress() ? new ProgressRequests() : null;
     return new EtcdStore(
         connections.stream().map(member -> new EtcdMember(member, keys, trusted)).toList(),
@@ -168,6 +169,11 @@ public final class EtcdAdapter implements StoreAdapter {
   }
 
   @Override
+  public Optional<IngredientSupport> ingredients() {
+    return Optional.of(new EtcdIngredients());
+  }
+
+  @Override
   public Optional<LocalCluster> localCluster() {
     return Optional.of(new LocalEtcd());
   }
@@ -218,7 +224,7 @@ public final class EtcdAdapter implements StoreAdapter {
   private static void onPrefix(StoreSettings settings, BiConsumer<EtcdPrefix, EtcdWriter> step) {
     EtcdOptions options = EtcdOptions.of(settings);
     KeySpace keys = new KeySpace(settings.prefix());
-    try (EtcdWriter writer = new EtcdWriter(EtcdCluster.of(settings).members(), keys, options)) {
+    try (EtcdWriter writer = new EtcdWriter(EtcdCluster.of(settings).members(), keys, settings)) {
       EtcdPrefix prefix = new EtcdPrefix(settings.prefix(), writer, options.compact());
       Retry.within(PATIENCE, FAILURE, () -> step.accept(prefix, writer));
     }

@@ -157,15 +157,22 @@ final class EtcdPins implements Pins, AutoCloseable {
     }
   }
 
+  static RangeRequest.Builder all(KeySpace keys) {
+    return keys.range(Prefix.PINS, Names.endOf(Prefix.PINS), 0);
+  }
+
+  /** The oldest revision that these pins hold; 0 if none is in force. */
+  static long lowest(List<KeyValue> pins) {
+    return pins.stream()
+        .flatMap(row -> Pin.of(row).stream())
+        .mapToLong(Pin::version)
+        .min()
+        .orElse(0);
+  }
+
   private void compact(Usage usage) {
     boolean tight = usage.share() > TIGHT;
-    long target =
-        read(keys.range(Prefix.PINS, Names.endOf(Prefix.PINS), 0)).stream()
-                .flatMap(row -> Pin.of(row).stream())
-                .mapToLong(Pin::version)
-                .min()
-                .orElse(0)
-            - (tight ? 0 : options.keepRevisions());
+    long target = lowest(read(all(keys))) - (tight ? 0 : options.keepRevisions());
     // Each compaction walks the whole index, so it should be worth it.
     long step = options.keepRevisions() / 4;
     if (tight) {

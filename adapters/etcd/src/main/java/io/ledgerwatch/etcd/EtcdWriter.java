@@ -8,15 +8,20 @@ import io.etcd.jetcd.api.RangeResponse;
 import io.etcd.jetcd.api.TxnRequest;
 import io.etcd.jetcd.api.TxnResponse;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.IngredientSupport.Count;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.api.kit.Spellings;
 import io.ledgerwatch.api.kit.Writer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,6 +47,7 @@ final class EtcdWriter implements Writer {
   private final List<EtcdConnection> connections;
   private final KeySpace keys;
   private final Space space;
+  private final Spellings spellings;
   private final Pool probes;
   private final Set<EtcdConnection> probing = ConcurrentHashMap.newKeySet();
 
@@ -50,8 +56,12 @@ final class EtcdWriter implements Writer {
 
   private volatile EtcdConnection current;
 
-  EtcdWriter(List<EtcdConnection> connections, KeySpace keys, EtcdOptions options) {
-    space = new Space(connections, options);
+  /** That of a recent read. */
+  private volatile long revision = 1;
+
+  EtcdWriter(List<EtcdConnection> connections, KeySpace keys, StoreSettings settings) {
+    spellings = new Spellings(settings.ingredients());
+    space = new Space(connections, EtcdOptions.of(settings));
     this.connections = connections;
     this.keys = keys;
     probes = new Pool("probe", connections.size(), EtcdConnection.QUICK);
@@ -74,6 +84,7 @@ final class EtcdWriter implements Writer {
             into.add(found.isEmpty() ? null : found.get(0).getValue().toByteArray(), 0, revision);
             into.sources().add(connections.indexOf(member));
             into.readAt().add(reply.getHeader().getRevision());
+            this.revision = reply.getHeader().getRevision();
           }
           return into;
         });
@@ -90,26 +101,57 @@ final class EtcdWriter implements Writer {
       IntStream.range(from, to).forEach(each -> into.set(each, Commits.Status.REFUSED, 0));
       return;
     }
+    if (to == from + 1 && spellings.transferOf(batch, from).isPresent()) {
+      spellings.useNext(
+          spelling -> {
+            TxnRequest request = new SpelledRequest(keys).transfer(spelling, batch, from, revision);
+            return onMember(member -> sendSpelled(member, request, from, into));
+          });
+      return;
+    }
     List<TxnRequest> requests =
         IntStream.range(from, to).mapToObj(each -> request(batch, each)).toList();
     onMember(
         member -> {
           IntStream.range(from, to).forEach(each -> into.sentTo(each, connections.indexOf(member)));
           member.callEach(
-              KVGrpc.getTxnMethod(),
-              requests,
-              (reply, i) ->
-                  into.set(
-                      from + i,
-                      reply.getSucceeded() ? Commits.Status.COMMITTED : Commits.Status.REFUSED,
-                      reply.getSucceeded() ? reply.getHeader().getRevision() : 0));
+              KVGrpc.getTxnMethod(), requests, (reply, i) -> note(reply, from + i, into));
           return into;
         });
   }
 
   @Override
   public int together() {
-    return TOGETHER;
+    return spellings.isEmpty() ? TOGETHER : 1;
+  }
+
+  @Override
+  public Map<String, Count> spellingCounts() {
+    return spellings.counts();
+  }
+
+  /** A transaction is all or nothing, so one that names a compacted revision has had no effect. */
+  private Count sendSpelled(
+      EtcdConnection member, TxnRequest request, int transaction, Commits into) {
+    into.sentTo(transaction, connections.indexOf(member));
+    try {
+      TxnResponse reply = member.call(KVGrpc.getTxnMethod(), request, EtcdConnection.QUICK);
+      note(reply, transaction, into);
+      return reply.getSucceeded() ? Count.WORKED : Count.failure("");
+    } catch (StoreException e) {
+      if (EtcdConnection.code(e) != Status.Code.OUT_OF_RANGE) {
+        throw e;
+      }
+      into.set(transaction, Commits.Status.REFUSED, 0);
+      return Count.failure(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static void note(TxnResponse reply, int transaction, Commits into) {
+    into.set(
+        transaction,
+        reply.getSucceeded() ? Commits.Status.COMMITTED : Commits.Status.REFUSED,
+        reply.getSucceeded() ? reply.getHeader().getRevision() : 0);
   }
 
   private TxnRequest request(Transactions batch, int transaction) {

@@ -57,9 +57,12 @@ final class LocalEtcd implements ConfigurableCluster {
   private @Nullable ClusterKeys keys;
 
   static void checkBinary(EtcdOptions options) {
-    String binary = binary(options);
-    Release.in(Release.ask(binary, "--version"))
-        .ifPresent(release -> release.require(EtcdCluster.LOWEST, binary));
+    Release.in(release(options))
+        .ifPresent(release -> release.require(EtcdCluster.LOWEST, binary(options)));
+  }
+
+  static String release(EtcdOptions options) {
+    return Release.ask(binary(options), "--version");
   }
 
   static boolean syncs(StoreSettings settings) {

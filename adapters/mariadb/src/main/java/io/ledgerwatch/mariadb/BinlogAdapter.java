@@ -3,6 +3,7 @@ package io.ledgerwatch.mariadb;
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.Electing;
+import io.ledgerwatch.api.IngredientSupport;
 import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.MemberInfo;
 import io.ledgerwatch.api.Store;
@@ -377,6 +378,11 @@ abstract class BinlogAdapter implements StoreAdapter {
     } catch (StoreException down) {
       return List.of();
     }
+  }
+
+  @Override
+  public Optional<IngredientSupport> ingredients() {
+    return Optional.of(new MariaIngredients(product, this::arrangement));
   }
 
   @Override

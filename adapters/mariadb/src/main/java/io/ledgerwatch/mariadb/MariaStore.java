@@ -1,9 +1,12 @@
 package io.ledgerwatch.mariadb;
 
 import io.ledgerwatch.api.AbandonedLogs;
+import io.ledgerwatch.api.BankStatement;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.api.Ingredient;
+import io.ledgerwatch.api.IngredientSupport;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Mishaps;
@@ -28,9 +31,11 @@ import io.ledgerwatch.mariadb.server.VotedOut;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.SqlSnapshot;
+import io.ledgerwatch.sql.SqlStatements;
 import io.ledgerwatch.sql.SqlTotals;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +43,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -57,6 +63,8 @@ final class MariaStore implements Store {
   private final Reads reads;
   private final boolean freshReads;
   private final CopyKind kind;
+  private final List<Ingredient> ingredients;
+  private final Map<String, IngredientSupport.Count> statementCounts = new ConcurrentHashMap<>();
 
   private record Copy(
       MariaServer server,
@@ -72,9 +80,10 @@ final class MariaStore implements Store {
 
   MariaStore(Arrangement cluster, StoreSettings settings, CopyKind.History history) {
     this.cluster = cluster;
+    ingredients = settings.ingredients();
     List<MariaServer> servers = cluster.servers();
     database = Database.of(servers.get(0).product(), settings);
-    writer = new MariaWriter(cluster, database, settings.style());
+    writer = new MariaWriter(cluster, database, settings);
     reads = new Reads(database);
     freshReads = servers.get(0).options().freshReads();
     kind = new CopyKind(history, false, true, false);
@@ -131,6 +140,29 @@ final class MariaStore implements Store {
   @Override
   public CompletableFuture<Commits> commit(Transactions batch) {
     return writer.commit(batch);
+  }
+
+  @Override
+  public Map<String, IngredientSupport.Count> spellingCounts() {
+    Map<String, IngredientSupport.Count> all = new HashMap<>(writer.spellingCounts());
+    all.putAll(statementCounts);
+    return all;
+  }
+
+  @Override
+  public List<BankStatement> statements() {
+    return copies.entrySet().stream()
+        .flatMap(named -> statementsOf(named.getValue()).among(ingredients, named.getKey()))
+        .toList();
+  }
+
+  /** Any snapshot will do for them, also one that is no prefix of the commits. */
+  private SqlStatements statementsOf(Copy copy) {
+    return new SqlStatements(
+        database,
+        MariaIngredients.sql(database, copy.server.options()),
+        () -> SqlSnapshot.open(copy.connections, copy.reads, reads, on -> false),
+        statementCounts);
   }
 
   @Override

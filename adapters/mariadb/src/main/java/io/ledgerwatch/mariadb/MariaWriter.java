@@ -1,17 +1,20 @@
 package io.ledgerwatch.mariadb;
 
 import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.IngredientSupport.Count;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.api.Style;
+import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.api.kit.Spellings;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaOptions;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.ReplicationMode;
 import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.IngredientSql;
 import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
@@ -31,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /** Writes, and the reads that prepare them, spread over the members that take them. */
@@ -42,13 +46,15 @@ final class MariaWriter implements AutoCloseable {
   private static final int CONFLICT = 1213;
 
   /**
-   * A duplicate key, a lock timeout, a conflict, a row changed since the snapshot, a signal, a
-   * read-only member; and what a setup refuses with: a check, a foreign key, a number out of range.
+   * A duplicate key, a lock timeout or a lock not waited for, a conflict, a row changed since the
+   * snapshot, a signal, a read-only member; and what a setup refuses with: a check, a foreign key,
+   * a number out of range.
    */
   private static final Set<Integer> REFUSALS =
       Set.of(
           1062,
           1205,
+          3572,
           CONFLICT,
           1020,
           1644,
@@ -65,6 +71,8 @@ final class MariaWriter implements AutoCloseable {
   private final Nodes nodes;
   private final Database database;
   private final Statements statements;
+  private final Spellings spellings;
+  private final IngredientSql spelled;
   private final boolean oneString;
 
   /** Whether a commit on a read-only member would be that member's alone. */
@@ -82,7 +90,7 @@ final class MariaWriter implements AutoCloseable {
 
   private record Route(Nodes nodes, FreshThreads<Writers> commits) {}
 
-  MariaWriter(Arrangement cluster, Database database, Style style) {
+  MariaWriter(Arrangement cluster, Database database, StoreSettings settings) {
     List<MariaServer> servers = cluster.servers();
     List<String> session = cluster.session(Arrangement.Purpose.WRITE);
     MariaOptions options = servers.get(0).options();
@@ -90,7 +98,9 @@ final class MariaWriter implements AutoCloseable {
     nodes = new Nodes(servers, cluster.writeTargets(), session);
     reads =
         FreshThreads.of(nodes::takeovers, () -> new Pool("read-latest", 8, Duration.ofSeconds(2)));
-    statements = new Statements(database, style);
+    statements = new Statements(database, settings.style());
+    spellings = new Spellings(settings.ingredients());
+    spelled = MariaIngredients.sql(database, options);
     oneString = options.oneString();
     hasReplicas = options.replication() != ReplicationMode.GALERA;
     own = route(nodes, options);
@@ -142,37 +152,54 @@ final class MariaWriter implements AutoCloseable {
     CompletableFuture<?>[] tries = new CompletableFuture<?>[batch.size()];
     for (int i = 0; i < batch.size(); i++) {
       int transaction = i;
-      Consumer<Commits.Status> outcome =
-          status -> {
-            answers.set(transaction, status, 0);
-            answers.heard(transaction, System.nanoTime());
-          };
-      outcome.accept(Commits.Status.REFUSED); // Stands unless a COMMIT is sent.
-      tries[i] =
-          route
-              .commits
-              .get()
-              .run(
-                  () -> {
-                    List<Statements.Step> steps = statements.of(batch, transaction);
-                    boolean marker =
-                        SqlTable.of(batch.keys().get(batch.firstWrite(transaction)))
-                            == SqlTable.MARKER;
-                    Nodes.Node node = route.nodes.next();
-                    if (route.equals(own)) {
-                      answers.sentTo(transaction, node.index);
-                    }
-                    Runnable confined = () -> answers.confined(transaction);
-                    Connections.Work<Boolean> attempt =
-                        on -> attempt(on, bounds(node, on), steps, marker, outcome, confined);
-                    if (nodes.isMultiPrimary()) {
-                      answers.showsEarly(transaction);
-                      attempt = marker ? inTurn(attempt) : attempt;
-                    }
-                    return node.call(marker ? nodes.inCommonOrder(attempt) : attempt) ? 1 : 0;
-                  });
+      answers.set(transaction, Commits.Status.REFUSED, 0); // Stands unless a COMMIT is sent.
+      answers.heard(transaction, System.nanoTime());
+      tries[i] = route.commits.get().run(() -> send(route, batch, transaction, answers));
     }
     return CompletableFuture.allOf(tries).handle((done, failure) -> answers);
+  }
+
+  Map<String, Count> spellingCounts() {
+    return spellings.counts();
+  }
+
+  /** Says how many were committed. */
+  private int send(Route route, Transactions batch, int transaction, Commits answers) {
+    boolean marker =
+        SqlTable.of(batch.keys().get(batch.firstWrite(transaction))) == SqlTable.MARKER;
+    Nodes.Node node = route.nodes.next();
+    if (route.equals(own)) {
+      answers.sentTo(transaction, node.index);
+    }
+    boolean allWrite = nodes.isMultiPrimary();
+    if (allWrite) {
+      answers.showsEarly(transaction);
+    }
+    Consumer<Commits.Status> outcome =
+        status -> {
+          answers.set(transaction, status, 0);
+          answers.heard(transaction, System.nanoTime());
+        };
+    Runnable confined = () -> answers.confined(transaction);
+    Function<List<Statements.Step>, Count> once =
+        steps -> {
+          Connections.Work<Count> attempt =
+              on -> attempt(on, bounds(node, on), steps, marker, outcome, confined);
+          return node.call(
+              marker ? nodes.inCommonOrder(allWrite ? inTurn(attempt) : attempt) : attempt);
+        };
+    spellings
+        .transferOf(batch, transaction)
+        .ifPresentOrElse(
+            transfer ->
+                spellings.useNext(
+                    way ->
+                        once.apply(
+                            statements.of(transfer, spelled.transfer(way, transfer.legs())))),
+            () -> {
+              var unused = once.apply(statements.of(batch, transaction));
+            });
+    return answers.status(transaction).isCommitted() ? 1 : 0;
   }
 
   /**
@@ -180,14 +207,14 @@ final class MariaWriter implements AutoCloseable {
    * commits that precede it. Transfers keep the server's own consistency, which is what is being
    * tested.
    */
-  private static Connections.Work<Boolean> inTurn(Connections.Work<Boolean> write) {
+  private static <T> Connections.Work<T> inTurn(Connections.Work<T> write) {
     return on -> {
       Sql.execute(
           on,
           "SET SESSION group_replication_consistency = IF(@@group_replication_consistency LIKE '%AFTER', @@group_replication_consistency, 'BEFORE')");
-      boolean committed = write.on(on);
+      T ending = write.on(on);
       Sql.execute(on, "SET SESSION group_replication_consistency = DEFAULT");
-      return committed;
+      return ending;
     };
   }
 
@@ -233,7 +260,7 @@ final class MariaWriter implements AutoCloseable {
     return bounds;
   }
 
-  private boolean attempt(
+  private Count attempt(
       Connection connection,
       TransactionBounds bounds,
       List<Statements.Step> steps,
@@ -241,18 +268,20 @@ final class MariaWriter implements AutoCloseable {
       Consumer<Commits.Status> outcome,
       Runnable confined)
       throws SQLException {
+    String refusal = "";
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       if (oneString || prepared(statement, bounds, steps)) {
         outcome.accept(Commits.Status.UNKNOWN);
         statement.execute(oneString ? Statements.oneString(steps, bounds) : bounds.commit());
         outcome.accept(Commits.Status.COMMITTED);
-        return true;
+        return Count.WORKED;
       }
     } catch (SQLException e) {
+      refusal = MariaServer.withoutUser(e);
       if (e.getErrorCode() == GIVEN_UP) {
         bounds.rollBack(connection);
-        return false;
+        return Count.failure(refusal);
       }
       boolean lacksTable = Database.namesNoTable(e);
       if (isConfined(e)) {
@@ -272,7 +301,7 @@ final class MariaWriter implements AutoCloseable {
     }
     bounds.rollBack(connection);
     requireWritable(connection);
-    return false;
+    return Count.failure(refusal);
   }
 
   /** Whether the server has kept a ledger from leaving the run's database. */

@@ -64,7 +64,7 @@ final class Nodes implements AutoCloseable {
   }
 
   /** The same write, which is made only while the members log commits in one order. */
-  Connections.Work<Boolean> inCommonOrder(Connections.Work<Boolean> write) {
+  <T> Connections.Work<T> inCommonOrder(Connections.Work<T> write) {
     return on -> {
       targets.requireCommonOrder(on);
       return write.on(on);

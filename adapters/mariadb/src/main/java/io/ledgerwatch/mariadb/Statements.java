@@ -7,6 +7,7 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Payment;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.api.kit.SpelledTransfer;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.sql.SqlTable;
 import java.util.Arrays;
@@ -48,6 +49,27 @@ record Statements(Database database, Style style) {
     return Stream.concat(
             writes,
             batch.payments().isEmpty() ? Stream.empty() : pay(batch.payments().get(transaction)))
+        .toList();
+  }
+
+  /**
+   * The transaction holds the locks of its accounts by the last step, so that answer stays true.
+   */
+  List<Step> of(SpelledTransfer transfer, List<String> spelled) {
+    String ids =
+        transfer.legs().keySet().stream().map(String::valueOf).collect(Collectors.joining(", "));
+    String covered =
+        "NOT EXISTS (SELECT 1 FROM %s WHERE id IN (%s) AND balance < 0)"
+            .formatted(database.name(SqlTable.ACCOUNT), ids);
+    String old = transfer.oldReceipt();
+    return Stream.of(
+            spelled.stream().map(sql -> new Step(sql, false)),
+            write(
+                Keys.of(Keys.RECEIPTS, transfer.slot()),
+                old == null ? null : old.getBytes(UTF_8),
+                transfer.receipt().getBytes(UTF_8)),
+            Stream.of(new Step(ASK + covered, true)))
+        .flatMap(steps -> steps)
         .toList();
   }
 

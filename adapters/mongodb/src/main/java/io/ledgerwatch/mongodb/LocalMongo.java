@@ -29,9 +29,8 @@ final class LocalMongo implements ConfigurableCluster {
 
   static void validate(StoreSettings settings, StoreAdapter.Needs needs) {
     MongoOptions options = MongoOptions.of(settings);
-    String binary = binary(settings);
-    Release.in(Release.ask(binary, "--version"))
-        .ifPresent(release -> release.require(ReplicaSet.LOWEST, binary));
+    Release.in(release(settings))
+        .ifPresent(release -> release.require(ReplicaSet.LOWEST, binary(settings)));
     if (!settings.settings().containsKey(Retention.WINDOW)) {
       Retention.requireWindow(options.historySeconds(), needs, true);
     }
@@ -41,6 +40,10 @@ final class LocalMongo implements ConfigurableCluster {
               + LocalReplicaSet.MEMBERS
               + " members of a throwaway cluster");
     }
+  }
+
+  static String release(StoreSettings settings) {
+    return Release.ask(binary(settings), "--version");
   }
 
   @Override

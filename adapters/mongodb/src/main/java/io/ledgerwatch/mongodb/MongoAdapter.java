@@ -1,6 +1,7 @@
 package io.ledgerwatch.mongodb;
 
 import io.ledgerwatch.api.Electing;
+import io.ledgerwatch.api.IngredientSupport;
 import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.MemberInfo;
 import io.ledgerwatch.api.Promise;
@@ -38,7 +39,7 @@ public final class MongoAdapter implements StoreAdapter {
 
   @Override
   public Set<Style> styles() {
-    return Set.of(Style.CONDITIONAL, Style.READ_WRITE);
+    return Set.of(Style.CONDITIONAL, Style.READ_WRITE, Style.RELATIVE);
   }
 
   @Override
@@ -110,7 +111,7 @@ public final class MongoAdapter implements StoreAdapter {
     List<Client> members = Client.toMembers(settings, Client.QUICK);
     return new BlockingStore(
         members.stream().map(MongoMember::new).toList(),
-        new MongoWriter(Client.forLoad(settings), members, options, settings.style()),
+        new MongoWriter(Client.forLoad(settings), members, settings),
         options.inFlight()) {
       @Override
       public Set<Promise> promises() {
@@ -179,6 +180,11 @@ public final class MongoAdapter implements StoreAdapter {
   public void remove(StoreSettings settings) {
     onPrefix(settings, Prefix::remove);
     onPrefix(settings, MongoPrefix::removeUnused);
+  }
+
+  @Override
+  public Optional<IngredientSupport> ingredients() {
+    return Optional.of(new MongoIngredients());
   }
 
   @Override

@@ -63,7 +63,7 @@ record MongoOptions(
         all.number("history_seconds", 300, 1, 86_400),
         all.choice("total_in", "transaction", "snapshot").equals("transaction"),
         all.flag("atomic"),
-        all.text("shards").isEmpty() ? 0 : (int) all.number("shards", 1, 1, 16),
+        (int) all.number("shards", 0, 0, 16),
         settings.layout().sharded());
   }
 

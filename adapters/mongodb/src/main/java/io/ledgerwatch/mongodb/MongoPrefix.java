@@ -2,7 +2,6 @@ package io.ledgerwatch.mongodb;
 
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
-import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.kit.NamedRow;
 import io.ledgerwatch.api.kit.Prefix;
 import java.util.List;
@@ -28,7 +27,7 @@ final class MongoPrefix extends Prefix {
   MongoPrefix(Client primary, StoreSettings settings) {
     super(
         "the MongoDB collection \"" + primary.rows() + "\"",
-        new MongoWriter(primary, List.of(), MongoOptions.of(settings), Style.CONDITIONAL));
+        new MongoWriter(primary, List.of(), settings));
     this.primary = primary;
     this.settings = settings;
   }

@@ -4,11 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.mongodb.ServerAddress;
 import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.Ingredient;
+import io.ledgerwatch.api.IngredientSupport.Count;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.api.kit.SpelledTransfer;
+import io.ledgerwatch.api.kit.Spellings;
 import io.ledgerwatch.api.kit.Writer;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +26,7 @@ import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.bson.BsonInt64;
 import org.bson.BsonObjectId;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
@@ -37,16 +43,18 @@ final class MongoWriter implements Writer {
   private final List<Client> members;
   private final MongoOptions options;
   private final Style style;
+  private final Spellings spellings;
   private final AbandonedSessions abandoned;
 
   /**
    * {@code members} of the set or, behind routers, the shards that are asked for exact versions.
    */
-  MongoWriter(Client primary, List<Client> members, MongoOptions options, Style style) {
+  MongoWriter(Client primary, List<Client> members, StoreSettings settings) {
     this.primary = primary;
     this.members = members;
-    this.options = options;
-    this.style = style;
+    options = MongoOptions.of(settings);
+    style = settings.style();
+    spellings = new Spellings(settings.ingredients());
     abandoned = new AbandonedSessions(primary);
   }
 
@@ -76,24 +84,31 @@ final class MongoWriter implements Writer {
   public void commit(Transactions batch, int transaction, Commits into) {
     // Until the commit command is sent, nothing can make this transaction commit.
     into.set(transaction, Commits.Status.REFUSED, 0);
-    List<Integer> writes =
-        IntStream.range(batch.firstWrite(transaction), batch.endWrite(transaction))
-            .boxed()
-            .toList();
-    List<Integer> accounts =
-        writes.stream().filter(i -> Keys.table(batch.keys().get(i)) == Keys.ACCOUNTS).toList();
+    spellings
+        .transferOf(batch, transaction)
+        .ifPresentOrElse(
+            transfer -> spellings.useNext(spelling -> commit(batch, transfer, spelling, into)),
+            () -> commitPlainly(batch, transaction, into));
+  }
+
+  @Override
+  public Map<String, Count> spellingCounts() {
+    return spellings.counts();
+  }
+
+  private void commitPlainly(Transactions batch, int transaction, Commits into) {
+    List<Integer> accounts = writes(batch, transaction, true);
     // Only the default level can make the collection again, for a heartbeat after it was lost.
     Optional<String> level = accounts.isEmpty() ? Optional.empty() : options.transactionReads();
     try (Transaction open = new Transaction(primary, abandoned, level)) {
-      List<Integer> reread = style == Style.READ_WRITE ? accounts : List.of();
       Map<String, byte[]> balances =
-          reread.isEmpty()
+          style != Style.READ_WRITE || accounts.isEmpty()
               ? Map.of()
-              : open.read(reread.stream().map(i -> name(batch, i)).toList());
+              : open.read(accounts.stream().map(i -> name(batch, i)).toList());
       BsonArray updates = new BsonArray();
       BsonArray deletes = new BsonArray();
-      for (int i : writes) {
-        if (!reread.contains(i)) {
+      for (int i = batch.firstWrite(transaction); i < batch.endWrite(transaction); i++) {
+        if (!style.writesDifferences() || !accounts.contains(i)) {
           addConditional(batch, i, updates, deletes);
         } else if (!addMoved(batch, i, balances.get(name(batch, i)), updates)) {
           open.abort();
@@ -101,15 +116,52 @@ final class MongoWriter implements Writer {
         }
       }
       if (open.write("update", updates) && open.write("delete", deletes)) {
-        into.set(transaction, Commits.Status.UNKNOWN, 0);
-        OptionalLong time = open.commit(options.writeConcern());
-        into.set(
-            transaction,
-            time.isPresent() ? status(open, time.getAsLong()) : Commits.Status.REFUSED,
-            time.orElse(0));
-        member(Client.lastToAnswer()).ifPresent(index -> into.sentTo(transaction, index));
+        finish(open, transaction, into);
       }
     }
+  }
+
+  private Count commit(
+      Transactions batch, SpelledTransfer transfer, Ingredient spelling, Commits into) {
+    int transaction = transfer.transaction();
+    try (Transaction open = new Transaction(primary, abandoned, options.transactionReads())) {
+      String error = open.spell(new SpelledCommands(primary.rows()), spelling, transfer.legs());
+      if (!error.isEmpty()) {
+        return Count.failure(error);
+      }
+      if (open
+          .read(transfer.legs().keySet().stream().map(SpelledCommands::name).toList())
+          .values()
+          .stream()
+          .anyMatch(balance -> Documents.number(balance).orElse(0) < 0)) {
+        open.abort();
+        return Count.failure("");
+      }
+      BsonArray receipt = new BsonArray();
+      writes(batch, transaction, false).forEach(i -> addConditional(batch, i, receipt, receipt));
+      if (open.write("update", receipt)) {
+        finish(open, transaction, into);
+      }
+      return into.status(transaction).isCommitted() ? Count.WORKED : Count.failure("");
+    }
+  }
+
+  private void finish(Transaction open, int transaction, Commits into) {
+    into.set(transaction, Commits.Status.UNKNOWN, 0);
+    OptionalLong time = open.commit(options.writeConcern());
+    into.set(
+        transaction,
+        time.isPresent() ? status(open, time.getAsLong()) : Commits.Status.REFUSED,
+        time.orElse(0));
+    member(Client.lastToAnswer()).ifPresent(index -> into.sentTo(transaction, index));
+  }
+
+  /** A transaction's writes to accounts, or its others. */
+  private static List<Integer> writes(Transactions batch, int transaction, boolean toAccounts) {
+    return IntStream.range(batch.firstWrite(transaction), batch.endWrite(transaction))
+        .filter(i -> (Keys.table(batch.keys().get(i)) == Keys.ACCOUNTS) == toAccounts)
+        .boxed()
+        .toList();
   }
 
   @Override
@@ -155,21 +207,29 @@ final class MongoWriter implements Writer {
         .findFirst();
   }
 
-  /** Writes the balance that was read plus the difference. False if that would be no balance. */
-  private static boolean addMoved(
-      Transactions batch, int i, byte @Nullable [] read, BsonArray updates) {
-    OptionalLong balance = Documents.number(read);
+  /**
+   * Has the server add the difference, or writes the balance that was read plus the difference.
+   * False if that would be no balance.
+   */
+  private boolean addMoved(Transactions batch, int i, byte @Nullable [] read, BsonArray updates) {
     OptionalLong from = Documents.number(batch.expected().get(i));
     OptionalLong to = Documents.number(batch.values().get(i));
-    if (balance.isEmpty() || from.isEmpty() || to.isEmpty()) {
+    if (from.isEmpty() || to.isEmpty()) {
       return false;
     }
-    long moved =
-        Math.addExact(balance.getAsLong(), Math.subtractExact(to.getAsLong(), from.getAsLong()));
+    long change = Math.subtractExact(to.getAsLong(), from.getAsLong());
+    BsonDocument row = Documents.named(name(batch, i));
+    if (style == Style.RELATIVE) {
+      row.append(Documents.VALUE, new BsonDocument("$gte", new BsonInt64(-change)));
+      BsonDocument add = new BsonDocument(Documents.VALUE, new BsonInt64(change));
+      return updates.add(new BsonDocument("q", row).append("u", new BsonDocument("$inc", add)));
+    }
+    OptionalLong balance = Documents.number(read);
+    long moved = Math.addExact(balance.orElse(0), change);
     updates.add(
-        new BsonDocument("q", Documents.named(name(batch, i)))
+        new BsonDocument("q", row)
             .append("u", Documents.of(name(batch, i), Long.toString(moved).getBytes(UTF_8))));
-    return moved >= 0;
+    return balance.isPresent() && moved >= 0;
   }
 
   private static void addConditional(

@@ -32,9 +32,6 @@ final class ShardedCluster implements Sharding {
   private static final Duration TO_ANSWER = Duration.ofSeconds(5);
   private static final Duration TO_MOVE = Duration.ofMinutes(2);
 
-  /** A move takes this part of a chunk, so that the shards stay about even. */
-  private static final int SLICES = 8;
-
   static boolean isRouter(BsonDocument hello) {
     return new BsonString("isdbgrid").equals(hello.get("msg"));
   }
@@ -60,7 +57,7 @@ final class ShardedCluster implements Sharding {
         shards.names(),
         shards.copies(),
         new Chunks(readConcern -> ChunkMap.read(routers, readConcern), shards),
-        new MongoWriter(routers, primaries, options, settings.style()),
+        new MongoWriter(routers, primaries, settings),
         () -> requireSame(ticked, tick(routers)),
         options.inFlight()) {
       @Override
@@ -164,29 +161,15 @@ final class ShardedCluster implements Sharding {
     }
   }
 
-  /** The widest chunk is the least likely to have left rows on the shard that gets a part of it. */
   private static String move(Client routers, SplittableRandom random) {
-    ChunkMap map = ChunkMap.read(routers, Client.readConcern("snapshot"));
-    ChunkMap.Chunk chunk =
-        map.chunks().values().stream()
-            .max(Comparator.comparingLong(ShardedCluster::slice))
-            .orElseThrow(() -> new IllegalArgumentException(routers.rows() + " is not sharded"));
-    String from = chunk.owner(Long.MAX_VALUE);
-    List<String> others =
-        map.shards().keySet().stream().sorted().filter(name -> !name.equals(from)).toList();
-    String to = others.get(random.nextInt(others.size()));
-    long min = chunk.min() + slice(chunk) * random.nextInt(1, SLICES - 1);
+    Slice slice = Slice.draw(routers, random);
     routers.run(
         Client.ADMIN,
         new BsonDocument("moveRange", new BsonString(routers.rows().getFullName()))
-            .append("min", new BsonDocument(Documents.ID, new BsonInt64(min)))
-            .append("max", new BsonDocument(Documents.ID, new BsonInt64(min + slice(chunk))))
-            .append("toShard", new BsonString(to)));
-    return "from " + from + " to " + to;
-  }
-
-  private static long slice(ChunkMap.Chunk chunk) {
-    return Long.divideUnsigned(chunk.max() - chunk.min(), SLICES);
+            .append("min", new BsonDocument(Documents.ID, new BsonInt64(slice.min())))
+            .append("max", new BsonDocument(Documents.ID, new BsonInt64(slice.max())))
+            .append("toShard", new BsonString(slice.other())));
+    return "from " + slice.owner() + " to " + slice.other();
   }
 
   private static ShardLayout ask(StoreSettings settings) {

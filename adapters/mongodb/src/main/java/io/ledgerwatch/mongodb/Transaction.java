@@ -2,6 +2,7 @@ package io.ledgerwatch.mongodb;
 
 import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
+import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.api.StoreException;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -43,6 +45,14 @@ final class Transaction implements AutoCloseable {
         .map(Documents::row)
         .forEach(row -> found.put(row.name(), row.value()));
     return found;
+  }
+
+  /** Sends a spelling's commands. Gives the error that has ended the transaction, if any. */
+  String spell(SpelledCommands commands, Ingredient spelling, SortedMap<Long, Long> legs) {
+    return commands.transfer(
+        spelling,
+        legs,
+        SpelledCommands.pausing(command -> run(commands.takeDatabase(command), command)));
   }
 
   /** Whether every statement found its row. If not, the transaction is over. */
@@ -115,6 +125,10 @@ final class Transaction implements AutoCloseable {
   }
 
   private BsonDocument run(BsonDocument command) {
+    return run(primary.rows().getDatabaseName(), command);
+  }
+
+  private BsonDocument run(String database, BsonDocument command) {
     within(command);
     if (!started) {
       started = true;
@@ -122,7 +136,7 @@ final class Transaction implements AutoCloseable {
       readConcern.ifPresent(level -> command.append("readConcern", Client.readConcern(level)));
     }
     try {
-      return send(primary.rows().getDatabaseName(), command);
+      return send(database, command);
     } catch (StoreException e) {
       // The server aborts on an error of its own. After a timeout the rows may still be locked.
       if (Client.code(e) <= 0) {

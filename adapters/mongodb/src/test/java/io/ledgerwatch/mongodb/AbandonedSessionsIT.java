@@ -7,7 +7,6 @@ import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,10 +21,7 @@ class AbandonedSessionsIT {
     try (Mongod server = new Mongod(dir);
         MongoWriter writer =
             new MongoWriter(
-                Client.toPrimary(server.settings, Client.SLOW),
-                List.of(),
-                MongoOptions.of(server.settings),
-                Style.CONDITIONAL)) {
+                Client.toPrimary(server.settings, Client.SLOW), List.of(), server.settings)) {
       server.client.collection().insertOne(Documents.of(Keys.name(1), Snapshots.bytes("5")));
       LatestRows read = new LatestRows(1);
       await()

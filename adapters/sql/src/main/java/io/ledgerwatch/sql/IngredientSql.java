@@ -54,9 +54,20 @@ public record IngredientSql(Map<String, String> names) {
    * @return false if a pick gave no row, so that nothing else was run
    */
   public boolean run(Connection connection, Ingredient job) throws SQLException {
+    return run(connection, job, row -> {});
+  }
+
+  /** The same, for a server that may tell of a failure in the rows that a statement gives. */
+  public boolean run(Connection connection, Ingredient job, Sql.RowSink rows) throws SQLException {
     Optional<List<String>> statements = statements(connection, job, names, 0);
     for (String statement : statements.orElse(List.of())) {
-      Sql.execute(connection, statement);
+      try {
+        Sql.script(connection, Ingredient.text(statement), rows);
+      } catch (SQLException e) {
+        if (!Ingredient.mayFail(statement)) {
+          throw e;
+        }
+      }
     }
     return statements.isPresent();
   }

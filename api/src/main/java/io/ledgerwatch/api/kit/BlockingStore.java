@@ -3,6 +3,7 @@ package io.ledgerwatch.api.kit;
 import io.ledgerwatch.api.ChangeStream;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.api.IngredientSupport;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Longs;
@@ -129,6 +130,11 @@ public class BlockingStore implements Store {
     for (int transaction = from; transaction < to; transaction++) {
       answers.set(transaction, status, 0);
     }
+  }
+
+  @Override
+  public Map<String, IngredientSupport.Count> spellingCounts() {
+    return writer.spellingCounts();
   }
 
   @Override

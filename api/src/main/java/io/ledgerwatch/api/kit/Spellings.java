@@ -22,6 +22,10 @@ public final class Spellings {
     all = ingredients.stream().filter(one -> one.kind() == Ingredient.Kind.SPELLING).toList();
   }
 
+  public boolean isEmpty() {
+    return all.isEmpty();
+  }
+
   /** Empty if the run has no spelling, or if the transaction is no transfer. */
   public Optional<SpelledTransfer> transferOf(Transactions batch, int transaction) {
     return all.isEmpty() ? Optional.empty() : SpelledTransfer.of(batch, transaction);

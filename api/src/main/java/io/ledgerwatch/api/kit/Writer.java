@@ -1,9 +1,11 @@
 package io.ledgerwatch.api.kit;
 
 import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.IngredientSupport;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Transactions;
 import java.util.List;
+import java.util.Map;
 
 /** The part of a store that takes writes. Methods block, for seconds at most, on many threads. */
 public interface Writer extends AutoCloseable {
@@ -26,6 +28,11 @@ public interface Writer extends AutoCloseable {
     for (int transaction = from; transaction < to; transaction++) {
       commit(batch, transaction, into);
     }
+  }
+
+  /** See {@link io.ledgerwatch.api.Store#spellingCounts}. */
+  default Map<String, IngredientSupport.Count> spellingCounts() {
+    return Map.of();
   }
 
   /** Gives this value to each name that has no row. */

@@ -221,7 +221,11 @@ public final class Campaign {
   }
 
   private void runSeed(long seed, CampaignFolder out) throws IOException, InterruptedException {
-    Plan plan = draw.plan(ingredients.plan(seed), seed, electorate.known());
+    Plan drawn = ingredients.plan(seed);
+    Plan plan =
+        ingredients.choosesCluster(drawn)
+            ? draw.on(drawn).plan(seed, Electorate.of(drawn.store()).known())
+            : draw.plan(drawn, seed, electorate.known());
     RunProcess run = new RunProcess(out.dir(), "seed-" + seed, plan);
     Duration startedAfter = clock.elapsed();
     synchronized (this) {

@@ -43,6 +43,7 @@ final class FaultDraw {
   static final Duration UNKNOWN_LEASE = Duration.ofSeconds(30);
 
   private final Plan base;
+  private final Set<String> also;
   private final List<Move> moves = new ArrayList<>();
   private final List<Move> inTurn = new ArrayList<>();
   private final List<String> leftOut = new ArrayList<>();
@@ -57,6 +58,7 @@ final class FaultDraw {
 
   FaultDraw(Plan base, Set<String> also) {
     this.base = base;
+    this.also = also;
     List<Move> wanted = new ArrayList<>(Moves.ALL);
     wanted.removeIf(
         move ->
@@ -86,6 +88,11 @@ final class FaultDraw {
     if (moves.isEmpty()) {
       throw new UsageException("no fault can be drawn for this plan. " + leftOut.get(1));
     }
+  }
+
+  /** The same for a plan with another kind of cluster, which may have other moves. */
+  FaultDraw on(Plan other) {
+    return new FaultDraw(other, also);
   }
 
   /** The moves that cannot be drawn here, each with the reason. */

@@ -46,6 +46,9 @@ final class IngredientDraw {
   /** However often an ingredient has failed, it is still drawn this much of its usual share. */
   private static final double LEAST_CHANCE = 0.1;
 
+  /** The group of the settings that say what kind of cluster is started. */
+  private static final String CLUSTER = "cluster";
+
   /** No ingredient has this name. */
   private static final String EVERY_RUN = "";
 
@@ -125,6 +128,12 @@ final class IngredientDraw {
         one -> !one.requires().isEmpty() && (spelled || one.kind() != Kind.SPELLING),
         random);
     return use.equals(given.names()) ? base : fitted(using(use)).plan();
+  }
+
+  /** Whether a seed's plan has drawn the kind of its cluster, on which its faults depend. */
+  boolean choosesCluster(Plan drawn) {
+    return drawn.store().ingredients().use().stream()
+        .anyMatch(one -> one.group().equals(CLUSTER) && !given.names().contains(one.name()));
   }
 
   /** Takes note of how a seed has ended. */
@@ -216,6 +225,9 @@ final class IngredientDraw {
     }
     if (draw != null && !draw.contains(Ingredients.ALL) && !draw.contains(one.name())) {
       return Optional.of("not in ingredients.draw");
+    }
+    if (one.weight() == 0) {
+      return Optional.of("it has the weight 0, so a run has it only if ingredients.use names it");
     }
     for (String key : one.needs().keySet()) {
       if (one.kind() == Kind.SETTING && file.sets(key)) {

@@ -118,7 +118,7 @@ public record IngredientDefinition(
         table.flag("always", false),
         table.count("sessions", companion ? 2 : 1, 1, 16),
         table.text("group", ""),
-        table.count("weight", 1, 1, 100),
+        table.count("weight", 1, 0, 100),
         table.time("rest", Duration.ofMillis(companion ? 5 : 1000), Duration.ofMillis(1)),
         table.flag("own_cluster", kind == Ingredient.Kind.SETTING),
         Optional.of(new Ingredient(name, Ingredient.Kind.SHAPE, prepare))

@@ -48,6 +48,13 @@ class IngredientDrawTest {
   }
 
   @Test
+  void anIngredientOfWeightZeroIsNeverDrawn() {
+    PlanFile file = BASE.set("ingredients.define.dear.weight=0");
+
+    assertThat(new IngredientDraw(file).names()).contains("hot").doesNotContain("dear");
+  }
+
+  @Test
   void seedsAreShortUnlessThePlanSaysHowLong() {
     assertThat(plans(BASE)).allMatch(plan -> plan.duration().toSeconds() == 15);
     assertThat(plans(BASE.set("duration=60s"))).allMatch(plan -> plan.duration().toSeconds() == 60);

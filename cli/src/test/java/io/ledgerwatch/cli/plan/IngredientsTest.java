@@ -1,5 +1,8 @@
 package io.ledgerwatch.cli.plan;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import io.ledgerwatch.cli.store.IngredientChecks;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -113,9 +116,48 @@ class IngredientsTest {
         .containsExactly("VACUUM {account}");
   }
 
-  @Test
-  void everyBundledIngredientThatTouchesTheServerCitesItsManual() {
-    assertThat(IngredientReader.bundled("postgresql").values())
+  @ParameterizedTest
+  @ValueSource(strings = {"postgresql", "mysql", "mariadb", "etcd", "mongodb"})
+  void everyBundledIngredientIsOneThatItsAdapterTakes(String store) {
+    for (IngredientDefinition one : IngredientReader.bundled(store).values()) {
+      if (one.requires().isEmpty()) {
+        String plan = "store.kind='%s'\ningredients.use=['%s']".formatted(store, one.name());
+        Plan.Store read = PlanFile.of("plan", plan).plan().store();
+
+        assertThatCode(() -> new IngredientChecks().validate(read)).doesNotThrowAnyException();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          mysql   | spelling | ALTER TABLE t FORCE     | has a statement that commits
+          mariadb | spelling | set autocommit = 1      | has a statement that commits
+          etcd    | spelling | failure {}              | has a failure branch
+          etcd    | spelling | sucess {}               | is no request of etcd's
+          etcd    | upkeep   | Defrag                  | names the unknown call Defrag
+          mongodb | spelling | {commitTransaction: 1}  | ends its transaction
+          mongodb | upkeep   | db.rows.drop()          | is no JSON object
+          mongodb | statement | {ping: 1}              | only a SQL store
+          """)
+  void anAdapterRefusesStatementsThatItCannotRunSafely(
+      String store, String kind, String statement, String cause) {
+    String plan =
+        "store.kind='%s'\ningredients={use=['x'], define.x={kind='%s', sql=['%s']}}"
+            .formatted(store, kind, statement);
+
+    assertThatThrownBy(() -> new IngredientChecks().validate(PlanFile.of("plan", plan).plan().store()))
+        .hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"postgresql", "mysql", "mariadb", "etcd", "mongodb"})
+  void everyBundledIngredientThatTouchesTheServerCitesItsManual(String store) {
+    assertThat(IngredientReader.bundled(store).values())
         .filteredOn(one -> one.kind() != Ingredient.Kind.SETTING || one.group().isEmpty())
         .isNotEmpty()
         .allMatch(one -> one.source().path("manual").asString("").startsWith("https://"));

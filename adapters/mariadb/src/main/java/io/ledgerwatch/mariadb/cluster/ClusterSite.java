@@ -19,7 +19,13 @@ record ClusterSite(
     IntUnaryOperator front,
     MariaOptions options,
     Database database,
-    Map<String, String> settings) {
+    Map<String, String> settings,
+    boolean hasIngredients) {
+
+  /** Whether the run makes more in its database than its three tables. */
+  boolean makesPrograms() {
+    return hasIngredients || database.columns().setup().isPresent();
+  }
 
   static String name(int index) {
     return "member-" + (index + 1);

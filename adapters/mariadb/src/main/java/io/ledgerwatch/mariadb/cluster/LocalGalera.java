@@ -88,7 +88,7 @@ public final class LocalGalera implements Formation {
 
   @Override
   public void makeKeys(String password) {
-    site.keys().write("login.sql", Logins.ofGalera(site.database(), password));
+    site.keys().write("login.sql", Logins.ofGalera(site, password));
     site.keys().write("rsync.secrets", "ledgerwatch:" + password);
     site.keys().makeCertificate();
   }

@@ -69,7 +69,7 @@ final class LocalReplicas implements Formation {
 
   @Override
   public void makeKeys(String password) {
-    site.keys().write("login.sql", Logins.ofReplicas(site.database(), password));
+    site.keys().write("login.sql", Logins.ofReplicas(site, password));
   }
 
   @Override

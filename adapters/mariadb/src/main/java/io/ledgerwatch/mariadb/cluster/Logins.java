@@ -1,7 +1,5 @@
 package io.ledgerwatch.mariadb.cluster;
 
-import io.ledgerwatch.mariadb.server.Database;
-
 /** The statements that make a throwaway cluster's users, one to a line. */
 final class Logins {
   /** The run's own user. */
@@ -13,22 +11,21 @@ final class Logins {
   private Logins() {}
 
   /** Any name will do. */
-  static String ofGalera(Database database, String password) {
-    return "FLUSH PRIVILEGES;\n" + run("", database, password, "BINLOG MONITOR");
+  static String ofGalera(ClusterSite site, String password) {
+    return "FLUSH PRIVILEGES;\n" + run("", site, password, "BINLOG MONITOR");
   }
 
-  static String ofReplicas(Database database, String password) {
-    return database
+  static String ofReplicas(ClusterSite site, String password) {
+    return site.database()
             .product()
             .either(
-                "FLUSH PRIVILEGES;\n"
-                    + run(RUN, database, password, "BINLOG MONITOR, SLAVE MONITOR"),
+                "FLUSH PRIVILEGES;\n" + run(RUN, site, password, "BINLOG MONITOR, SLAVE MONITOR"),
                 """
                 SET sql_log_bin = OFF;
                 ALTER USER root@localhost ACCOUNT LOCK;
                 %s
                 GRANT SELECT ON performance_schema.* TO '%s'@'127.0.0.1';"""
-                    .formatted(run(RUN, database, password, "REPLICATION CLIENT"), RUN))
+                    .formatted(run(RUN, site, password, "REPLICATION CLIENT"), RUN))
         + """
 
         CREATE USER '%s'@'127.0.0.1' IDENTIFIED BY '%s';
@@ -36,9 +33,11 @@ final class Logins {
             .formatted(ADMIN, password);
   }
 
-  /** The documented privileges, and DELETE for whoever wants to damage a row by hand. */
-  private static String run(String user, Database database, String password, String monitor) {
-    boolean hasSetup = database.columns().setup().isPresent();
+  /**
+   * The documented privileges, and DELETE for whoever wants to damage a row by hand. An upkeep job
+   * may flush.
+   */
+  private static String run(String user, ClusterSite site, String password, String monitor) {
     return """
         CREATE USER '%s'@'127.0.0.1' IDENTIFIED BY '%s';
         GRANT %s ON %s.* TO '%1$s'@'127.0.0.1';
@@ -46,8 +45,8 @@ final class Logins {
         .formatted(
             user,
             password,
-            hasSetup ? "ALL" : "SELECT, INSERT, UPDATE, DELETE, CREATE, DROP, TRIGGER",
-            database.quoted(),
-            monitor);
+            site.makesPrograms() ? "ALL" : "SELECT, INSERT, UPDATE, DELETE, CREATE, DROP, TRIGGER",
+            site.database().quoted(),
+            site.hasIngredients() ? monitor + ", RELOAD" : monitor);
   }
 }

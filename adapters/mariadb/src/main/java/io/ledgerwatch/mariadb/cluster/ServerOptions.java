@@ -42,7 +42,7 @@ final class ServerOptions {
     layout.put("pid_file", "server.pid");
     layout.put("skip_name_resolve", "ON");
     layout.put("log_bin", "binlog");
-    if (site.database().columns().setup().isPresent()) {
+    if (site.makesPrograms()) {
       layout.put("log_bin_trust_function_creators", "ON");
     }
     return layout;

@@ -81,7 +81,7 @@ record ServerProgram(Path server) {
   }
 
   /** Less the program's own path, which comes first. */
-  private static String version(Path server) {
+  static String version(Path server) {
     return Release.ask(server.toString(), "--no-defaults", "--version")
         .replaceFirst("(?s).* Ver ", "");
   }

@@ -46,6 +46,11 @@ public final class Throwaway implements ConfigurableCluster {
     Policy.of(options, isThrowaway(settings));
   }
 
+  /** What its server says of its release. */
+  public static String release(MariaOptions options) {
+    return ServerProgram.version(ServerProgram.find(options).server());
+  }
+
   /** Empty for a source that the user runs: a manager may stand behind it, or none. */
   public static Optional<Electing> electing(MariaOptions options, StoreSettings settings) {
     return switch (options.replication()) {
@@ -64,7 +69,13 @@ public final class Throwaway implements ConfigurableCluster {
     Database database = Database.of(product, settings);
     ClusterSite site =
         new ClusterSite(
-            dir.toAbsolutePath(), freePorts, front, options, database, settings.settings());
+            dir.toAbsolutePath(),
+            freePorts,
+            front,
+            options,
+            database,
+            settings.settings(),
+            !settings.ingredients().isEmpty());
     keys = site.keys();
     formation =
         options.replication() == ReplicationMode.GALERA
