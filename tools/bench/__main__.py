@@ -1,4 +1,7 @@
-"""Measures the checkout in the working folder, a line for each case. See docs/performance.md."""
+"""Measures the checkout in the working folder, a line for each case. See docs/performance.md.
+
+`real-bugs` measures instead which published bugs a campaign finds. See docs/found.md.
+"""
 
 import argparse
 import os
@@ -11,6 +14,7 @@ from pathlib import Path
 from queue import Queue
 
 import figures
+import real_bugs
 from cases import ALL, Case
 from run import Run
 
@@ -64,4 +68,4 @@ def main() -> int:
     return 1
 
 
-sys.exit(main())
+sys.exit(real_bugs.main(sys.argv[2:]) if sys.argv[1:2] == ["real-bugs"] else main())

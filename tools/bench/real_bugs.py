@@ -1,0 +1,195 @@
+"""Runs a campaign on each release that has a published bug, and prints which bugs it finds."""
+
+import argparse
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+from fnmatch import fnmatch
+from itertools import groupby
+from pathlib import Path
+from typing import Any
+
+from published import BUGS, STORES, Bug
+
+RATE = 500
+SEEDS = 5_000
+CONTROL_RUNS = 2
+
+Result = dict[str, Any]
+
+
+class Hunt:
+    """One campaign, whose plan names the store, its server, a rate and what its bugs ask for."""
+
+    def __init__(self, bugs: list[Bug], folder: Path, options: argparse.Namespace) -> None:
+        self.open = list(bugs)
+        self.folder = folder
+        self.options = options
+        self.rows: dict[str, str] = {}
+        self.tried: set[tuple[str, str]] = set()
+        first = random.randrange(1, 10**9)
+        store = bugs[0].release.partition("-")[0]
+        folder.mkdir(parents=True)
+        (folder / "plan.toml").write_text(f'load.rate = {RATE}\nstore.kind = "{store}"\n')
+        self.arguments = [
+            *("campaign", folder / "plan.toml", "--resume", "--out", folder / "campaign"),
+            f"--seeds={first}..{first + SEEDS}",
+            *self.sets(bugs[0].release, bugs[0].plan),
+            *([f"--jobs={options.jobs}"] if options.jobs else []),
+        ]
+
+    def run(self) -> dict[str, str]:
+        """Proofs take the campaign's cores, so it rests meanwhile, and their time does not count."""
+        while self.open and self.minutes() < self.options.minutes:
+            before = len(self.results())
+            self.campaign()
+            for bug, result in self.suspects():
+                if bug in self.open:
+                    self.tried.add((bug.name, result["name"]))
+                    self.judge(bug, result)
+            if len(self.results()) == before:
+                break
+        seeds = len(self.results())
+        missed = f"no | none in {self.minutes():.0f}, with {seeds} seeds | "
+        if not seeds:
+            missed = "no | | the campaign was refused or did not start"
+        return {bug.name: missed for bug in self.open} | self.rows
+
+    def campaign(self) -> None:
+        """Goes on until the time is up, or each bug that is still open has a suspect."""
+        limit = f"--time={round(self.options.minutes * 60)}s"
+        with self.start(*self.arguments, limit, stdout=subprocess.PIPE) as process:
+            for _ in process.stdout or []:
+                if {bug for bug, _ in self.suspects()} >= set(self.open):
+                    process.send_signal(signal.SIGTERM)
+
+    def results(self) -> list[Result]:
+        path = self.folder / "campaign" / "results.jsonl"
+        lines = path.read_text().split("\n")[:-1] if path.exists() else []
+        return [json.loads(line) for line in lines]
+
+    def minutes(self) -> float:
+        return max((result["at_millis"] for result in self.results()), default=0) / 60_000
+
+    def suspects(self) -> list[tuple[Bug, Result]]:
+        return [
+            (bug, result)
+            for result in self.results()
+            for bug in self.open
+            if result["verdict"] == "fail"
+            and result["at_millis"] <= self.options.minutes * 60_000
+            and (bug.name, result["name"]) not in self.tried
+            and bug.fits(result["failure"], result["ingredients"])
+        ]
+
+    def judge(self, bug: Bug, result: Result) -> None:
+        proof = "not proved" if self.options.no_proof else self.proof(bug, result)
+        print(f"{bug.name}: {result['name']}: {proof or 'another failure'}", file=sys.stderr)
+        if proof:
+            word = "suspected" if self.options.no_proof else "yes"
+            self.rows[bug.name] = f"{word} | {result['at_millis'] / 60_000:.1f} | {proof}"
+            self.open.remove(bug)
+
+    def proof(self, bug: Bug, result: Result) -> str:
+        """What the shrunk plan has; empty unless that is this bug's, and passes on the control."""
+        small = self.folder / f"shrunk-{result['name']}"
+        if not small.exists():
+            self.start(
+                *("shrink", self.folder / "campaign" / result["name"], "--out", small),
+                f"--time={round(self.options.shrink_minutes * 60)}s",
+                "--repeats=2",
+                *([f"--jobs={self.options.jobs}"] if self.options.jobs else []),
+            ).wait()
+        plan = small / "plan.toml"
+        if not plan.exists():
+            return ""
+        use = re.search(r"^(?:ingredients\.)?use = \[(.*?)]", plan.read_text(), re.M | re.S)
+        names = re.findall(r"[a-z0-9-]+", use[1]) if use else []
+        if not bug.fits(result["failure"], names):
+            return ""
+        for number in range(CONTROL_RUNS):
+            out = small / f"control-{bug.name}-{number}"
+            keys = self.sets(bug.control, bug.control_keys)
+            if self.start("run", plan, "--out", out, *keys).wait() != 0:
+                return ""
+            shutil.rmtree(out)
+        return ", ".join(f"`{name}`" for name in names) or "no ingredient"
+
+    def sets(self, release: str, keys: tuple[str, ...]) -> list[str]:
+        server = [f"store.options.binary={self.install(release)}"] if "-" in release else []
+        return [f"--set={key}" for key in [*server, *keys]]
+
+    def install(self, release: str) -> Path:
+        store, _, number = release.partition("-")
+        package, server = STORES[store]
+        home = self.options.releases.resolve() / release
+        if not (home / "bin" / server).exists():
+            create = ["micromamba", "create", "-q", "-y", "-p", home, "-c", "conda-forge"]
+            subprocess.run([*create, f"{package}={number}"], check=True, stdout=sys.stderr)
+        return home / "bin" / server
+
+    def start(self, *arguments: Any, stdout: int | None = None) -> subprocess.Popen[bytes]:
+        with open(self.folder / "log", "a") as log:
+            return subprocess.Popen(
+                ["taskset", "-c", self.options.cores, self.options.program, *arguments],
+                stdin=subprocess.DEVNULL,
+                stdout=stdout or log,
+                stderr=log,
+            )
+
+
+def parse(arguments: list[str]) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 tools/bench real-bugs", description=__doc__)
+    parser.add_argument("patterns", nargs="*", default=["*"], help="such as 'pg-*'; default: all")
+    parser.add_argument("--minutes", type=float, default=20, help="for each campaign; default: 20")
+    parser.add_argument("--shrink-minutes", type=float, default=10, help="default: 10")
+    parser.add_argument("--no-proof", action="store_true", help="skips the shrinks and controls")
+    parser.add_argument(
+        "--cores",
+        default=",".join(map(str, sorted(os.sched_getaffinity(0))[:8])),
+        metavar="LIST",
+        help="as for taskset; default: the first eight",
+    )
+    parser.add_argument("--jobs", type=int, help="runs at once; default: the campaign's own")
+    parser.add_argument(
+        "--releases",
+        type=Path,
+        default=Path.home() / ".cache/ledgerwatch/releases",
+        help="has a folder such as mysql-8.4.2 for each, or gets it from conda-forge",
+    )
+    parser.add_argument("--program", default="./ledgerwatch")
+    parser.add_argument("--out", type=Path, help="default: a new temporary folder")
+    options = parser.parse_args(arguments)
+    for pattern in options.patterns:
+        if not any(fnmatch(bug.name, pattern) for bug in BUGS):
+            parser.error(f"no bug matches {pattern}; there are {', '.join(b.name for b in BUGS)}")
+    return options
+
+
+def campaign_of(bug: Bug) -> tuple[str, tuple[str, ...]]:
+    return bug.release, bug.plan
+
+
+def main(arguments: list[str]) -> int:
+    options = parse(arguments)
+    chosen = [bug for bug in BUGS if any(fnmatch(bug.name, one) for one in options.patterns)]
+    out = options.out or Path(tempfile.mkdtemp(prefix="ledgerwatch-real-bugs-"))
+    print(f"the campaigns are in {out}", file=sys.stderr)
+    rows = {bug.name: "no | | no campaign looks for it" for bug in chosen}
+    for (release, _), group in groupby(sorted(chosen, key=campaign_of), campaign_of):
+        bugs = list(group)
+        try:
+            if release:
+                rows |= Hunt(bugs, out / bugs[0].name, options).run()
+        except subprocess.CalledProcessError as failure:
+            rows |= {bug.name: f"no | | {failure.cmd[-1]} was not installed" for bug in bugs}
+    print("| bug | release | found | minutes | the shrunk plan has |\n|---|---|---|---|---|")
+    for bug in chosen:
+        print(f"| {bug.name}{' (disputed)' * bug.disputed} | {bug.release} | {rows[bug.name]} |")
+    return 0
