@@ -1,4 +1,4 @@
-"""The published bugs that campaigns are measured with. Only this tool knows which release has which."""
+"""The published bugs that campaigns are measured with. The product itself knows none of them."""
 
 import re
 from collections.abc import Iterable
@@ -29,7 +29,7 @@ class Bug:
         )
 
 
-# Each store's package on conda-forge, and its server. A release with no number is the machine's own.
+# Each store's package on conda-forge, and its server. A release with no number is on the path.
 STORES = {
     "postgresql": ("postgresql", "postgres"),
     "mysql": ("mysql-server", "mysqld"),
@@ -44,24 +44,109 @@ UNFLUSHED = "store.settings.innodb_flush_log_at_trx_commit"
 REPEATABLE = "store.options.isolation=repeatable-read"
 
 BUGS = [
-    Bug("pg-update-from-values", "postgresql-18.0", ("update-(from|by|in|with)-(?!union).*",), MONEY, control="postgresql-18.6"),
+    Bug(
+        "pg-update-from-values",
+        "postgresql-18.0",
+        ("update-(from|by|in|with)-(?!union).*",),
+        MONEY,
+        control="postgresql-18.6",
+    ),
     Bug("pg-merge-hot-row", "postgresql-17.0", (".*merge(?!-join).*",), control="postgresql-15.20"),
-    Bug("pg-returning-old", "postgresql-18.4", ("returning-old", "before-trigger"), MONEY, control="postgresql-18.6"),
-    Bug("pg-on-conflict-skew", "postgresql-18.6", ("deposit-after-(insert|upsert)",), STATEMENT, control="postgresql-15.20"),
-    Bug("pg-serializable-insert-skew", "postgresql-12.3", ("limits",), STATEMENT, JOURNAL, "postgresql-15.20"),
-    Bug("pg-index-concurrently", "postgresql-14.3", (".*index.*-concurrently",), STATEMENT, JOURNAL, "postgresql-14.5"),
-    Bug("pg-bitmap-vacuum", "postgresql-17.0", ("entries", "vacuum.*"), STATEMENT, control="postgresql-15.20"),
-    Bug("pg-publication-add-table", "postgresql-17.0", ("periods",), STATEMENT, control="postgresql-15.20"),
-    Bug("pg-cluster-savepoint", "postgresql-18.6", (".*(rewrite|cluster).*",), control="postgresql-15.20"),
+    Bug(
+        "pg-returning-old",
+        "postgresql-18.4",
+        ("returning-old", "before-trigger"),
+        MONEY,
+        control="postgresql-18.6",
+    ),
+    Bug(
+        "pg-on-conflict-skew",
+        "postgresql-18.6",
+        ("deposit-after-(insert|upsert)",),
+        STATEMENT,
+        control="postgresql-15.20",
+    ),
+    Bug(
+        "pg-serializable-insert-skew",
+        "postgresql-12.3",
+        ("limits",),
+        STATEMENT,
+        JOURNAL,
+        "postgresql-15.20",
+    ),
+    Bug(
+        "pg-index-concurrently",
+        "postgresql-14.3",
+        (".*index.*-concurrently",),
+        STATEMENT,
+        JOURNAL,
+        "postgresql-14.5",
+    ),
+    Bug(
+        "pg-bitmap-vacuum",
+        "postgresql-17.0",
+        ("entries", "vacuum.*"),
+        STATEMENT,
+        control="postgresql-15.20",
+    ),
+    Bug(
+        "pg-publication-add-table",
+        "postgresql-17.0",
+        ("periods",),
+        STATEMENT,
+        control="postgresql-15.20",
+    ),
+    Bug(
+        "pg-cluster-savepoint",
+        "postgresql-18.6",
+        (".*(rewrite|cluster).*",),
+        control="postgresql-15.20",
+    ),
     Bug("mysql-online-rebuild", "mysql-8.4.2", (".*(optimize|in-place)",), control="mysql-9.6.0"),
     Bug("mysql-xa-crash", "mysql-8.0.29", ("two-phase.*",), control="mysql-8.4.2"),
     Bug("mongodb-unique-index", "mongodb-5.0.1", (".*retr(y|ied).*",), control="mongodb-5.0.3"),
-    Bug("mongodb-chunk-move", "mongodb-6.0.12", ("slow-.*|posting-first",), control="mongodb-6.0.16"),
-    Bug("etcd-compacted-read-in-txn", "etcd", (".*-the-past",), control_keys=("ingredients.use=['compact', 'read-before-and-after']",)),
+    Bug(
+        "mongodb-chunk-move", "mongodb-6.0.12", ("slow-.*|posting-first",), control="mongodb-6.0.16"
+    ),
+    Bug(
+        "etcd-compacted-read-in-txn",
+        "etcd",
+        (".*-the-past",),
+        control_keys=("ingredients.use=['compact', 'read-before-and-after']",),
+    ),
     Bug("debezium-restart", ""),
     Bug("pg-long-fork", "", disputed=True),
-    Bug("mariadb-lost-update", "mariadb", failure="lost-update", plan=("load.style=read-write", REPEATABLE), control_keys=("store.settings.innodb_snapshot_isolation=ON",), disputed=True),
-    Bug("mysql-fractured-read", "mysql-8.4.2", ("read-around-a-write",), STATEMENT, ("ingredients.use=['read-around-a-write']", REPEATABLE), control_keys=("store.options.isolation=serializable",), disputed=True),
-    Bug("galera-stale-read", "mariadb", failure="stale-read", plan=(GALERA, "store.options.fresh_reads=true", "store.options.sync_wait=false"), control_keys=("store.options.sync_wait=true",), disputed=True),
-    Bug("galera-crash-all", "mariadb", failure="lost-history|missing-commit", plan=(GALERA, f"{UNFLUSHED}=0"), control_keys=(f"{UNFLUSHED}=1",), disputed=True),
+    Bug(
+        "mariadb-lost-update",
+        "mariadb",
+        failure="lost-update",
+        plan=("load.style=read-write", REPEATABLE),
+        control_keys=("store.settings.innodb_snapshot_isolation=ON",),
+        disputed=True,
+    ),
+    Bug(
+        "mysql-fractured-read",
+        "mysql-8.4.2",
+        ("read-around-a-write",),
+        STATEMENT,
+        ("ingredients.use=['read-around-a-write']", REPEATABLE),
+        control_keys=("store.options.isolation=serializable",),
+        disputed=True,
+    ),
+    Bug(
+        "galera-stale-read",
+        "mariadb",
+        failure="stale-read",
+        plan=(GALERA, "store.options.fresh_reads=true", "store.options.sync_wait=false"),
+        control_keys=("store.options.sync_wait=true",),
+        disputed=True,
+    ),
+    Bug(
+        "galera-crash-all",
+        "mariadb",
+        failure="lost-history|missing-commit",
+        plan=(GALERA, f"{UNFLUSHED}=0"),
+        control_keys=(f"{UNFLUSHED}=1",),
+        disputed=True,
+    ),
 ]

@@ -45,7 +45,7 @@ class Hunt:
         ]
 
     def run(self) -> dict[str, str]:
-        """Proofs take the campaign's cores, so it rests meanwhile, and their time does not count."""
+        """The campaign rests during a proof, whose time does not count."""
         while self.open and self.minutes() < self.options.minutes:
             before = len(self.results())
             self.campaign()

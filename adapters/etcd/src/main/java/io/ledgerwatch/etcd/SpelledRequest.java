@@ -26,7 +26,7 @@ record SpelledRequest(KeySpace keys) {
   Map<String, String> words(long newest) {
     String accounts = Keys.folder(Keys.ACCOUNTS);
     // Like an application's reads, most are of the recent past, and a few of long ago.
-    long back = (long) Math.pow(newest, ThreadLocalRandom.current().nextDouble());
+    long back = (long) Math.pow((double) newest, ThreadLocalRandom.current().nextDouble());
     return new HashMap<>(
         Map.of(
             "accounts", text(accounts),

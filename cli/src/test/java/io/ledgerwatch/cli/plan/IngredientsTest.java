@@ -1,13 +1,12 @@
 package io.ledgerwatch.cli.plan;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import io.ledgerwatch.cli.store.IngredientChecks;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.api.Style;
+import io.ledgerwatch.cli.store.IngredientChecks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IngredientsTest {
   private static final PlanFile POSTGRESQL = PlanFile.of("plan", "store.kind = 'postgresql'");
@@ -150,7 +150,8 @@ class IngredientsTest {
         "store.kind='%s'\ningredients={use=['x'], define.x={kind='%s', sql=['%s']}}"
             .formatted(store, kind, statement);
 
-    assertThatThrownBy(() -> new IngredientChecks().validate(PlanFile.of("plan", plan).plan().store()))
+    assertThatThrownBy(
+            () -> new IngredientChecks().validate(PlanFile.of("plan", plan).plan().store()))
         .hasMessageContaining(cause);
   }
 
