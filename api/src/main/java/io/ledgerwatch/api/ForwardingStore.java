@@ -121,6 +121,11 @@ public class ForwardingStore implements Store {
   }
 
   @Override
+  public LongForks longForks() {
+    return inner.longForks();
+  }
+
+  @Override
   public List<OwnTotal> ownTotals() {
     return inner.ownTotals();
   }

@@ -136,6 +136,11 @@ public interface Store extends AutoCloseable {
     return List.of();
   }
 
+  /** Only for members that share one history, and that have {@link #snapshots}. */
+  default LongForks longForks() {
+    return LongForks.UNSOUGHT;
+  }
+
   /** Sentences for the report, on what cannot be checked because of how this adapter works. */
   default List<String> blindSpots() {
     return List.of();

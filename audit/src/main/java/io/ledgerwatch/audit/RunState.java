@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param verifiedTransfers the commits that have passed every check on every copy
  * @param pauses the latest, at most {@link #MAX_PAUSES}
  * @param notChecked sentences on what this run does not check
+ * @param warnings sentences on what the store did that is legal, and that a user should know
  * @param ending null until the run is over
  */
 public record RunState(
@@ -39,6 +40,7 @@ public record RunState(
     List<Finding> findings,
     List<Pause> pauses,
     List<String> notChecked,
+    List<String> warnings,
     Gauges gauges,
     @Nullable Ending ending) {
   public static final int MAX_PAUSES = 100;

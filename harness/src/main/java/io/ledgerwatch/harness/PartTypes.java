@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness;
 
+import io.ledgerwatch.harness.facts.SeenForks;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import io.ledgerwatch.harness.auditor.FollowerMarks;
 import io.ledgerwatch.harness.check.KeptPast;
@@ -54,6 +55,7 @@ public final class PartTypes extends SimpleModule {
     @JsonSubTypes.Type(value = DropCounts.class, name = "drops"),
     @JsonSubTypes.Type(value = OperationCounts.class, name = "operations"),
     @JsonSubTypes.Type(value = OwnSums.class, name = "sums"),
+    @JsonSubTypes.Type(value = SeenForks.class, name = "long-forks"),
     @JsonSubTypes.Type(value = Statements.class, name = "statements"),
     @JsonSubTypes.Type(value = SnapshotOnly.class, name = "snapshot-only"),
     @JsonSubTypes.Type(value = Witnesses.class, name = "witnesses"),

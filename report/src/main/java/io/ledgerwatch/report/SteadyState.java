@@ -1,5 +1,6 @@
 package io.ledgerwatch.report;
 
+import java.util.List;
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.RunState;
 import java.time.Duration;
@@ -55,7 +56,7 @@ final class SteadyState {
         next.reads(),
         next.findings(),
         next.pauses(),
-        next.notChecked(),
+        next.notChecked(), List.of(),
         new RunState.Gauges(
             gauges.drift(),
             lagMillis,

@@ -1,5 +1,6 @@
 package io.ledgerwatch.postgresql;
 
+import io.ledgerwatch.api.LongForks;
 import io.ledgerwatch.api.AbandonedLogs;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyKind;
@@ -99,6 +100,14 @@ final class PostgresStore implements Store {
   @Override
   public Set<Promise> promises() {
     return kind.downstream() ? Set.of() : Set.of(Promise.SAME_POSITIONS);
+  }
+
+  @Override
+  public LongForks longForks() {
+    if (kind.history() != CopyKind.History.SHARED || copies.size() == 1) {
+      return LongForks.UNSOUGHT;
+    }
+    return members.servers().get(0).options().asksForOneOrder() ? LongForks.FORBIDDEN : LongForks.COUNTED;
   }
 
   @Override

@@ -107,7 +107,7 @@ public record TransferColumns(
             });
   }
 
-  int size() {
+  public int size() {
     return slots.size();
   }
 

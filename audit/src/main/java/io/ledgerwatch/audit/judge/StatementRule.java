@@ -93,7 +93,7 @@ final class StatementRule {
     Answer first = stated.answers().get(0);
     Answer other = Answer.dissenting(stated.answers()).orElseThrow();
     return Explanation.printable(
-        ("In one transaction, %s gave two answers to the statement \"%s\" that must agree: %s, and"
+        ("The copy %s gave two answers to the statement \"%s\" that must agree: %s, and"
                 + " then %s. The first came from: %s; the other from: %s")
             .formatted(
                 stated.copy(),

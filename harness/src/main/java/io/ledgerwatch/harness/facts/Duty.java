@@ -18,7 +18,9 @@ public enum Duty {
   /** Each of the copy's statements, asked after the load of every subject that it has. */
   STATEMENTS,
   /** Enough commits of each kind of operation that is drawn. It lists kinds in place of copies. */
-  OPERATIONS;
+  OPERATIONS,
+  /** The search for long forks, if the plan forbids them. It is owed by the store as a whole. */
+  ONE_ORDER;
 
   /** Why the facts do not show this check as done on a copy. No facts at all is such a reason. */
   List<Reason> undone(String copy, Setting setting, Facts facts) {
@@ -28,6 +30,7 @@ public enum Duty {
       case OWN_TOTAL -> facts.part(OwnSums.NONE).undone(copy);
       case STATEMENTS -> facts.part(Statements.NONE).undone(copy);
       case OPERATIONS -> facts.part(OperationCounts.NONE).undone(copy);
+      case ONE_ORDER -> facts.part(SeenForks.NONE).undone();
       case DROPS -> facts.part(DropCounts.NONE).undone(copy, facts);
     };
   }

@@ -82,6 +82,7 @@ public record LeaderView(
         Stream.of(notChecked.stream(), facts.skipped().stream(), unread.stream(), unexamined)
             .flatMap(some -> some)
             .toList(),
+        facts.part(SeenForks.NONE).warnings(),
         gauges,
         Verdicts.of(setting, facts, findings));
   }

@@ -55,6 +55,7 @@ public record PostgresOptions(
             "query_timeout_seconds",
             "wal_budget_mb",
             "raw_wal",
+            "one_order",
             JournalVariant.OPTION,
             JournalOptions.BALANCED,
             LogFolder.OPTION,
@@ -97,6 +98,10 @@ public record PostgresOptions(
     all.writeEndpoint();
     LogFolder.of(all);
     JournalVariant.isOn(all);
+    if (options.asksForOneOrder() && options.keepsJournal()) {
+      throw new IllegalArgumentException(
+          "store.options.one_order does not work with store.options.journal, which does not show the order of the WAL");
+    }
     options.hasOwnPooler();
     options.poolMode();
     options.subscriber();
@@ -126,6 +131,11 @@ public record PostgresOptions(
   public boolean readsRawWal(boolean throwaway) {
     String choice = all.choice("raw_wal", AUTO, "true", "false");
     return choice.equals(AUTO) ? throwaway && !waitsForEach : choice.equals("true");
+  }
+
+  /** Whether a long fork fails the run. PostgreSQL promises no such thing, so it is off. */
+  public boolean asksForOneOrder() {
+    return all.flag("one_order");
   }
 
   /** Whether a throwaway cluster has a pooler, which is then its write endpoint. */
