@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param pick queries that are run first. One row of each is drawn, and its columns become blanks
  * @param sql its statements, in the store's own language, with blanks such as {@code {account}}
- * @param onFollower whether a job runs on a throwaway cluster's follower, and not on its primary
+ * @param onFollower whether it is for a throwaway cluster's follower, and not for its members
  * @param routine whether it is a statement that every run asks, and that the plan does not name
  */
 public record Ingredient(

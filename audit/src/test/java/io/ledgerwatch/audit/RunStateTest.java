@@ -59,7 +59,8 @@ class RunStateTest {
             ReadCounts.ZERO,
             List.of(finding),
             List.of(),
-            List.of(), List.of(),
+            List.of(),
+            List.of(),
             RunState.Gauges.NONE,
             null);
 

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness;
 
-import io.ledgerwatch.harness.facts.SeenForks;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import io.ledgerwatch.harness.auditor.FollowerMarks;
 import io.ledgerwatch.harness.check.KeptPast;
@@ -21,6 +20,7 @@ import io.ledgerwatch.harness.facts.OwnSums;
 import io.ledgerwatch.harness.facts.Part;
 import io.ledgerwatch.harness.facts.Proof;
 import io.ledgerwatch.harness.facts.RunEpochs;
+import io.ledgerwatch.harness.facts.SeenForks;
 import io.ledgerwatch.harness.facts.Shown;
 import io.ledgerwatch.harness.facts.SnapshotOnly;
 import io.ledgerwatch.harness.facts.Statements;

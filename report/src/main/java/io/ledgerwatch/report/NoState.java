@@ -24,7 +24,8 @@ final class NoState {
           ReadCounts.ZERO,
           List.of(),
           List.of(),
-          List.of(), List.of(),
+          List.of(),
+          List.of(),
           RunState.Gauges.NONE,
           null);
 

@@ -361,7 +361,8 @@ public final class Reporter {
         known.reads(),
         masking.texts(known.notChecked()),
         masking.coverage(coverage),
-        masking.texts(Stream.concat(warnings.stream(), known.warnings().stream()).distinct().toList()),
+        masking.texts(
+            Stream.concat(warnings.stream(), known.warnings().stream()).distinct().toList()),
         Math.max(faultsBefore, faultNumbers.cardinality()),
         faults(),
         List.copyOf(pauses.values()),

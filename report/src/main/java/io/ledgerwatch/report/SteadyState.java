@@ -1,11 +1,11 @@
 package io.ledgerwatch.report;
 
-import java.util.List;
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.RunState;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +56,8 @@ final class SteadyState {
         next.reads(),
         next.findings(),
         next.pauses(),
-        next.notChecked(), List.of(),
+        next.notChecked(),
+        List.of(),
         new RunState.Gauges(
             gauges.drift(),
             lagMillis,

@@ -122,7 +122,8 @@ public final class FakeRun {
                 .plus(ReadCounts.of("primary", 0, 0, 60)),
             findings,
             pauses,
-            List.of("The store has no row history."), List.of(),
+            List.of("The store has no row history."),
+            List.of(),
             new RunState.Gauges(
                 Map.of("primary", 0L, "replica-2", drift),
                 300,

@@ -8,6 +8,7 @@ import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.cluster.LocalPostgres;
+import io.ledgerwatch.postgresql.history.FileListing;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.IngredientSql;
 import io.ledgerwatch.sql.Sql;
@@ -17,12 +18,15 @@ import java.sql.SQLException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 
 /**
  * Runs tables, shapes and jobs. {@link SpelledSender} sends the spellings, and {@link
  * WithStatements} asks the statements.
  */
 final class PostgresIngredients implements IngredientSupport {
+  private static final Pattern BANK_TABLE = Pattern.compile("\\{(account|receipt|marker)}");
+
   static IngredientSql sql(SchemaNames layout) {
     return new IngredientSql(
         Map.of(
@@ -93,6 +97,10 @@ final class PostgresIngredients implements IngredientSupport {
     @Override
     public boolean apply(Ingredient ingredient) {
       PostgresServer server = members.primary();
+      if (mayRewriteTheBank(ingredient) && !server.options().keepsJournal()) {
+        // The raw WAL names only files, so none may come and go without being listed.
+        server.run(PostgresServer.USUAL, on -> FileListing.update(on, server.layout()));
+      }
       Connections own =
           sessions.computeIfAbsent(
               new User(ingredient.name(), server),
@@ -113,6 +121,12 @@ final class PostgresIngredients implements IngredientSupport {
         busy.remove(connection);
         own.giveBack(connection, sound);
       }
+    }
+
+    private static boolean mayRewriteTheBank(Ingredient job) {
+      return job.kind() == Ingredient.Kind.UPKEEP
+          && !job.onFollower()
+          && job.sql().stream().anyMatch(BANK_TABLE.asPredicate());
     }
 
     private static boolean run(Connection connection, Ingredient ingredient, SchemaNames layout)

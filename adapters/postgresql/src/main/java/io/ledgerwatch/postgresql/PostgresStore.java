@@ -1,6 +1,5 @@
 package io.ledgerwatch.postgresql;
 
-import io.ledgerwatch.api.LongForks;
 import io.ledgerwatch.api.AbandonedLogs;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyKind;
@@ -9,6 +8,7 @@ import io.ledgerwatch.api.Drops;
 import io.ledgerwatch.api.IngredientSupport.Count;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.LongForks;
 import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Pins;
@@ -107,7 +107,9 @@ final class PostgresStore implements Store {
     if (kind.history() != CopyKind.History.SHARED || copies.size() == 1) {
       return LongForks.UNSOUGHT;
     }
-    return members.servers().get(0).options().asksForOneOrder() ? LongForks.FORBIDDEN : LongForks.COUNTED;
+    return members.servers().get(0).options().asksForOneOrder()
+        ? LongForks.FORBIDDEN
+        : LongForks.COUNTED;
   }
 
   @Override

@@ -58,7 +58,7 @@ public final class SqlStatements {
   /** The statements among these, for the copy that this server is. */
   public Stream<BankStatement> among(List<Ingredient> ingredients, String copy) {
     return ingredients.stream()
-        .filter(one -> one.kind() == Ingredient.Kind.STATEMENT)
+        .filter(one -> one.kind() == Ingredient.Kind.STATEMENT && !one.onFollower())
         .map(
             one ->
                 new BankStatement(

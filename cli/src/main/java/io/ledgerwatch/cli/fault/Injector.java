@@ -14,6 +14,7 @@ import io.ledgerwatch.harness.facts.FaultRecord;
 import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.report.AppliedFault;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -297,6 +298,11 @@ public final class Injector implements AutoCloseable {
       }
     }
     return sentences;
+  }
+
+  /** Whether a fault falls due within so long. */
+  public boolean strikesWithin(Duration time) {
+    return schedule.hasOneBy(commands.nowMillis() + time.toMillis());
   }
 
   /** Whether all that was due has been done. */

@@ -64,6 +64,11 @@ final class Schedule {
     return take(begun, fault -> nowMillis, repeats);
   }
 
+  /** Whether an episode that has not been given yet is due by then. */
+  boolean hasOneBy(long millis) {
+    return !take(begun.clone(), fault -> millis, true).isEmpty();
+  }
+
   /** The restores whose copy must be taken now. None goes back to before the load. */
   List<Episode> backupsDue(long nowMillis, boolean repeats) {
     return take(

@@ -17,6 +17,7 @@ import io.ledgerwatch.cli.store.RunStore;
 import io.ledgerwatch.report.Coverage;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.wire.Threads;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +25,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Applies a run's tables and shapes, repeats its jobs during the load, and counts what has worked.
@@ -36,11 +38,17 @@ final class IngredientRunner implements AutoCloseable {
           Ingredient.Kind.SPELLING,
           Ingredient.Kind.STATEMENT);
 
+  /** From so long before a fault is due until twice so long after, upkeep jobs take no rest. */
+  static final Duration WARNING = Duration.ofMillis(100);
+
+  private static final long LOOK_MILLIS = 25;
+
   private final Plan plan;
   private final List<IngredientDefinition> use;
   private final Map<String, Count> upkeep = new ConcurrentHashMap<>();
   private final ScheduledExecutorService jobs;
   private final List<IngredientSupport.Session> sessions = new CopyOnWriteArrayList<>();
+  private volatile long hurriesUntil = System.nanoTime();
   private volatile boolean loading;
   private volatile boolean hasCommitted;
 
@@ -58,6 +66,11 @@ final class IngredientRunner implements AutoCloseable {
     hasCommitted = report.transfers().committed() > 0;
   }
 
+  /** A fault is about to strike. Jobs now run back to back, so that it strikes inside them. */
+  void hurry() {
+    hurriesUntil = System.nanoTime() + 2 * WARNING.toNanos();
+  }
+
   /** Comes after the claim and before any node starts. It refuses SQL that the store refuses. */
   void start(RunStore store) {
     new IngredientChecks().requireRelease(plan.store());
@@ -68,7 +81,7 @@ final class IngredientRunner implements AutoCloseable {
     for (Ingredient.Kind kind : BEFORE_THE_LOAD) {
       for (Ingredient one : store.settings().ingredients()) {
         try {
-          if (one.kind() == kind && !one.routine()) {
+          if (one.kind() == kind && !one.routine() && !one.onFollower()) {
             opened.apply(one);
           }
         } catch (StoreException e) {
@@ -79,12 +92,10 @@ final class IngredientRunner implements AutoCloseable {
     }
     for (Ingredient.Kind kind : List.of(Ingredient.Kind.COMPANION, Ingredient.Kind.UPKEEP)) {
       for (IngredientDefinition job : ofKind(kind)) {
-        long rest = job.rest().toMillis();
         IngredientSupport.Session on =
             job.ingredient().onFollower() ? open(store, follower(store, job)) : opened;
         for (int i = 0; i < job.sessions(); i++) {
-          var unused =
-              jobs.scheduleWithFixedDelay(() -> once(on, job), rest, rest, TimeUnit.MILLISECONDS);
+          repeat(on, job);
         }
       }
     }
@@ -138,6 +149,25 @@ final class IngredientRunner implements AutoCloseable {
 
   private List<IngredientDefinition> ofKind(Ingredient.Kind kind) {
     return use.stream().filter(one -> one.kind() == kind).toList();
+  }
+
+  private void repeat(IngredientSupport.Session on, IngredientDefinition job) {
+    // One that comes along with a table keeps the pace that the table's other parts count on.
+    boolean hurries =
+        job.kind() == Ingredient.Kind.UPKEEP && !job.always() && plan.store().throwaway();
+    long rest = job.rest().toMillis();
+    long look = hurries ? Math.min(rest, LOOK_MILLIS) : rest;
+    AtomicLong rested = new AtomicLong();
+    Runnable turn =
+        () -> {
+          boolean due = rested.addAndGet(look) >= rest;
+          while (due || (hurries && loading && System.nanoTime() - hurriesUntil < 0)) {
+            once(on, job);
+            rested.set(0);
+            due = false;
+          }
+        };
+    var unused = jobs.scheduleWithFixedDelay(turn, look, look, TimeUnit.MILLISECONDS);
   }
 
   /** A job may well fail during a fault, so a failure is only counted. */

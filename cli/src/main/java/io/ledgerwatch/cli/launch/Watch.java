@@ -328,6 +328,9 @@ final class Watch {
         woken.addAll(injector.wakeWorkers());
       }
 
+      if (injector.strikesWithin(IngredientRunner.WARNING)) {
+        deployment.ingredients().hurry();
+      }
       if (injector.applying()) {
         exchange.beat();
       }

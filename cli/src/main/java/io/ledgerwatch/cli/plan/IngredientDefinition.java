@@ -82,7 +82,10 @@ public record IngredientDefinition(
     }
     boolean companion = kind == Ingredient.Kind.COMPANION;
     if (kind != Ingredient.Kind.UPKEEP && !companion) {
-      table.forbid("is for an upkeep job or a companion", "rest", "sessions", "on");
+      table.forbid("is for an upkeep job or a companion", "rest", "sessions");
+    }
+    if (kind != Ingredient.Kind.UPKEEP && kind != Ingredient.Kind.STATEMENT) {
+      table.forbid("is for an upkeep job or a statement", "on");
     }
     if (kind == Ingredient.Kind.SPELLING) {
       table.forbid("is not for a spelling", "pick", "always");

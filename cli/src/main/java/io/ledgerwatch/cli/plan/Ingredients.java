@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.plan;
 import io.ledgerwatch.api.Ingredient;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,21 @@ public record Ingredients(
                 .filter(one -> one.requires().isEmpty())
                 .map(one -> one.ingredient().asRoutine()))
         .filter(one -> one.kind() != Ingredient.Kind.SETTING)
+        .toList();
+  }
+
+  /** The statements for a throwaway cluster's follower, which has none of the tables and shapes. */
+  public List<Ingredient> ofTheOwnFollower(String storeKind) {
+    Map<String, IngredientDefinition> known = known(storeKind);
+    return withStatements(storeKind).stream()
+        .filter(one -> one.kind() == Ingredient.Kind.STATEMENT)
+        .filter(
+            one ->
+                one.onFollower()
+                    || Objects.requireNonNull(known.get(one.name())).requires().isEmpty())
+        .map(
+            one ->
+                new Ingredient(one.name(), one.kind(), one.pick(), one.sql(), false, one.routine()))
         .toList();
   }
 

@@ -114,7 +114,9 @@ final class ThrowawayCluster implements AutoCloseable {
             member ->
                 plan.store()
                     .settingsAt(List.of(member.endpoint()))
-                    .withOptions(settings.options()));
+                    .withOptions(settings.options())
+                    .withIngredients(
+                        plan.store().ingredients().ofTheOwnFollower(plan.store().kind())));
   }
 
   Optional<Path> program(Node node) {

@@ -146,7 +146,8 @@ class NightOfOutagesTest {
             ReadCounts.ZERO,
             List.of(),
             List.copyOf(pauses),
-            List.of(), List.of(),
+            List.of(),
+            List.of(),
             gauges,
             null));
     List<Outage> known = settled.with(clock);

@@ -53,7 +53,8 @@ final class States {
         ReadCounts.ZERO,
         List.of(),
         pauses,
-        List.of(), List.of(),
+        List.of(),
+        List.of(),
         null,
         null);
   }

@@ -8,7 +8,9 @@ import io.ledgerwatch.cli.plan.IngredientDefinition;
 import io.ledgerwatch.cli.plan.Ingredients;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,47 @@ class IngredientsIT {
       assertThat(report.at("/coverage/ingredients"))
           .hasSizeGreaterThan(30)
           .allMatch(one -> one.get("worked").asLong() > 0);
+    }
+  }
+
+  /**
+   * The tables stay at rest, with no companion and no job that is not essential, since some of
+   * those meet real bugs in some releases. So each rule and statement is tried, on the copies that
+   * it is for.
+   */
+  @Test
+  void everyBundledTableKeepsItsRuleAndEveryStatementIsAnswered() throws Exception {
+    Collection<IngredientDefinition> all = Ingredients.NONE.known("postgresql").values();
+    String use =
+        names(
+            all,
+            one ->
+                one.kind() == Kind.TABLE
+                    || one.kind() == Kind.STATEMENT
+                    || (one.kind() == Kind.SHAPE && !one.requires().isEmpty()));
+    String never = names(all, one -> one.kind() == Kind.COMPANION);
+    try (Run run =
+        Run.openEnded(
+            dir, "postgresql.toml", "ingredients.use=" + use, "ingredients.never=" + never)) {
+      run.awaitLoad();
+      JsonNode report = run.finishAfter(3000).expectPass();
+
+      assertThat(report.at("/coverage/ingredients"))
+          .filteredOn(one -> one.get("kind").asString().equals("statement"))
+          .filteredOn(one -> !one.get("name").asString().startsWith("periods"))
+          .hasSizeGreaterThan(15)
+          .allMatch(one -> one.get("worked").asLong() > 0);
+    }
+  }
+
+  @Test
+  void aCompanionThatBreaksItsTablesRuleFailsTheRun() throws Exception {
+    String use =
+        "ingredients={use=['wallets', 'careless'], define.careless={kind='companion', requires=['wallets'],"
+            + " sql=['INSERT INTO {schema}.deposit VALUES (99, 5)']}}";
+    try (Run run = Run.openEnded(dir, "postgresql.toml", use)) {
+      assertThat(run.expectViolation().get("id").asString())
+          .isEqualTo("wrong-statement-each-deposit-has-its-wallet");
     }
   }
 
@@ -112,5 +155,13 @@ class IngredientsIT {
 
     assertThat(Program.ledgerwatch(dir, Map.of(), "check", plan, "--set", use).expect(2))
         .contains("\"new\" needs release 99.0 or later");
+  }
+
+  private static String names(
+      Collection<IngredientDefinition> all, Predicate<IngredientDefinition> which) {
+    return all.stream()
+        .filter(which)
+        .map(IngredientDefinition::name)
+        .collect(Collectors.joining("', '", "['", "']"));
   }
 }

@@ -260,7 +260,8 @@ class ScorerTest {
             ReadCounts.ZERO,
             findings,
             List.of(),
-            List.of(), List.of(),
+            List.of(),
+            List.of(),
             RunState.Gauges.NONE,
             ending));
     Report report = reporter.finish(objections);

@@ -1,10 +1,11 @@
 package io.ledgerwatch.harness.facts;
 
-import java.util.Locale;
-import java.util.List;
-import io.ledgerwatch.audit.ReasonCode;
-import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.api.LongForks;
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
+import java.util.List;
+import java.util.Locale;
+
 /**
  * What the search for {@link LongForks} has seen so far.
  *

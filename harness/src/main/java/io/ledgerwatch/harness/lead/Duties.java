@@ -1,7 +1,7 @@
 package io.ledgerwatch.harness.lead;
 
-import io.ledgerwatch.api.LongForks;
 import io.ledgerwatch.api.BankStatement;
+import io.ledgerwatch.api.LongForks;
 import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.workload.OperationKind;
@@ -31,7 +31,10 @@ final class Duties {
         .merge(
             Owed.duty(
                 Duty.STATEMENTS, store.statements().stream().map(BankStatement::copy).toList()))
-        .merge(Owed.duty(Duty.ONE_ORDER, store.longForks() == LongForks.FORBIDDEN ? List.of("the store") : List.of()))
+        .merge(
+            Owed.duty(
+                Duty.ONE_ORDER,
+                store.longForks() == LongForks.FORBIDDEN ? List.of("the store") : List.of()))
         .merge(Owed.noPauseOver(spec.maxPause()));
   }
 }

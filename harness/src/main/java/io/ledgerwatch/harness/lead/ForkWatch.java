@@ -1,34 +1,36 @@
 package io.ledgerwatch.harness.lead;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import java.util.List;
-import java.util.Arrays;
-import java.util.ArrayList;
-import io.ledgerwatch.wire.Loop;
-import io.ledgerwatch.harness.facts.SeenForks;
-import io.ledgerwatch.harness.facts.Facts;
-import io.ledgerwatch.harness.facts.FactKeeper;
-import io.ledgerwatch.audit.exhibit.StatementExhibit;
-import io.ledgerwatch.audit.copy.WantedRows;
-import io.ledgerwatch.audit.copy.CurrentSnapshots;
-import io.ledgerwatch.audit.copy.Copy;
-import io.ledgerwatch.audit.capture.Layout;
-import io.ledgerwatch.audit.borrowed.TransferColumns;
-import io.ledgerwatch.audit.RunState.Phase;
-import io.ledgerwatch.audit.Receipt;
-import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Check;
-import io.ledgerwatch.api.Store;
-import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.api.LongForks;
-import io.ledgerwatch.api.BankStatement.Answer;
-import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ledgerwatch.api.BankStatement.Answer;
+import io.ledgerwatch.api.LongForks;
+import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.audit.Check;
+import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.RunState.Phase;
+import io.ledgerwatch.audit.borrowed.TransferColumns;
+import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.copy.Copy;
+import io.ledgerwatch.audit.copy.CurrentSnapshots;
+import io.ledgerwatch.audit.copy.WantedRows;
+import io.ledgerwatch.audit.exhibit.StatementExhibit;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.SeenForks;
+import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
 /**
- * Looks for {@link LongForks} under load. It takes a burst of snapshots of the receipts on the member
- * whose snapshots need not be a prefix of the history, and then holds each against that history. A
- * fork lasts for microseconds, so this is a sample, and a count of none proves little.
+ * Looks for {@link LongForks} under load. It takes a burst of snapshots of the receipts on the
+ * member whose snapshots need not be a prefix of the history, and then holds each against that
+ * history. A fork lasts for microseconds, so this is a sample, and a count of none proves little.
  */
 final class ForkWatch {
   private static final Duration PERIOD = Duration.ofMillis(50);
@@ -86,7 +88,11 @@ final class ForkWatch {
       boolean held = row >= 0 && Receipt.reached(Receipt.read(slots.values(), row)) > id.sequence();
       if (held && lacked >= 0 && history.position(i) > history.position(lacked)) {
         return Optional.of(
-            new Fork(history.id(lacked).name(), history.position(lacked), id.name(), history.position(i)));
+            new Fork(
+                history.id(lacked).name(),
+                history.position(lacked),
+                id.name(),
+                history.position(i)));
       }
       lacked = !held && lacked < 0 ? i : lacked;
     }
@@ -110,7 +116,8 @@ final class ForkWatch {
             turn++;
             dueAt = now + 5 * PERIOD.toNanos();
           } else if (keeper.facts().ending() == null) {
-            dueAt = now + (forbidden ? 0 : Math.min(MOST_REST_NANOS, REST_FACTOR * (now - startedAt)));
+            dueAt =
+                now + (forbidden ? 0 : Math.min(MOST_REST_NANOS, REST_FACTOR * (now - startedAt)));
             take(copy, burst);
           }
         });
@@ -126,12 +133,16 @@ final class ForkWatch {
               long floor = Heartbeat.parse(heartbeat).floor();
               return snapshot.isPrefix() || floor == 0
                   ? completedFuture(Optional.empty())
-                  : WantedRows.SLOTS.from(snapshot).thenApply(slots -> Optional.of(new Sample(floor, slots)));
+                  : WantedRows.SLOTS
+                      .from(snapshot)
+                      .thenApply(slots -> Optional.of(new Sample(floor, slots)));
             })
         .thenComposeAsync(
             next -> {
               next.ifPresent(taken::add);
-              return next.isEmpty() ? completedFuture(taken) : sample(copy, taken, rows + next.get().slots.size());
+              return next.isEmpty()
+                  ? completedFuture(taken)
+                  : sample(copy, taken, rows + next.get().slots.size());
             },
             loop);
   }
@@ -146,7 +157,9 @@ final class ForkWatch {
         .thenCompose(newest -> TransferColumns.in(history, samples.get(0).floor, newest))
         .thenApply(
             transfers ->
-                new Burst(samples.size(), samples.stream().flatMap(one -> fork(transfers, one.slots).stream()).toList()));
+                new Burst(
+                    samples.size(),
+                    samples.stream().flatMap(one -> fork(transfers, one.slots).stream()).toList()));
   }
 
   private void take(String copy, Burst burst) {
@@ -163,7 +176,10 @@ final class ForkWatch {
                     "For example, %s showed transfer %s, of version %d, without %s, of version %d."
                         .formatted(copy, fork.later, fork.laterAt, fork.earlier, fork.earlierAt))
             .orElse("");
-    keeper.learn(Facts.of(new SeenForks(seen.snapshots() + burst.snapshots, seen.forks() + burst.forks.size(), example)));
+    keeper.learn(
+        Facts.of(
+            new SeenForks(
+                seen.snapshots() + burst.snapshots, seen.forks() + burst.forks.size(), example)));
   }
 
   private void file(String copy, Fork fork) {
@@ -173,11 +189,15 @@ final class ForkWatch {
                 "the history that the other members replay, which has them at versions %d and %d"
                     .formatted(fork.earlierAt, fork.laterAt),
                 fork.earlier + " came first"),
-            new Answer("a snapshot of the receipts, which lacked " + fork.earlier, fork.later + " came first"));
+            new Answer(
+                "a snapshot of the receipts, which lacked " + fork.earlier,
+                fork.later + " came first"));
     keeper.file(
         List.of(new StatementExhibit(NAME, copy, first, fork.laterAt)),
         Check.STATEMENT,
         keeper.now(),
-        List.of("Read the receipts of %s in one snapshot, and held them against its history.".formatted(copy)));
+        List.of(
+            "Read the receipts of %s in one snapshot, and held them against its history."
+                .formatted(copy)));
   }
 }

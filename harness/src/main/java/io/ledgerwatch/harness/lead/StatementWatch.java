@@ -83,7 +83,10 @@ final class StatementWatch {
         .toList();
   }
 
-  /** Grows while a statement that the close waits for has taken longer than any earlier try. */
+  /**
+   * Grows while a statement that the close waits for is slow, and has taken longer than any earlier
+   * try.
+   */
   long headway() {
     return tasks.stream().mapToLong(task -> task.longestNanos + (task.done ? 1 : 0)).sum();
   }
@@ -116,7 +119,7 @@ final class StatementWatch {
           .ifPresent(this::ask);
     } else if (!wanted || askedFor != owed || now - askedAt > BankStatement.LIMIT.toNanos()) {
       stop();
-    } else if (closing) {
+    } else if (closing && now - askedAt > MOST_REST_NANOS) {
       running.longestNanos = Math.max(running.longestNanos, now - askedAt);
     }
   }

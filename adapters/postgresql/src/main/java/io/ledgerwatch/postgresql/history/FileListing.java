@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * comment, where every reader finds them, also on the next primary.
  */
 public final class FileListing {
-  private static final int KEPT = 16;
+  private static final int KEPT = 64;
 
   /** It takes no lock on the tables, which someone may be rewriting. */
   private static final String NOW =

@@ -96,7 +96,14 @@ final class GapReader implements AutoCloseable {
 
   private void findFiles(Reading now) throws SQLException, NotPlain {
     Changes unused = new Changes(1);
-    now.wal.read((lsn, record) -> now.commits.read(lsn, record, unused));
+    now.wal.read(
+        (lsn, record) -> {
+          try {
+            now.commits.read(lsn, record, unused);
+          } catch (NotPlain.Unlisted ignored) {
+            // The reading that gives the commits stops there, and a slot may give the rest.
+          }
+        });
     if (!now.tables.awaitsFiles()) {
       filesFound = true;
       close();

@@ -17,6 +17,15 @@ sealed class NotPlain extends Exception {
     }
   }
 
+  /** A table is rewritten into a file that nobody has listed. All earlier commits can be read. */
+  static final class Unlisted extends NotPlain {
+    private static final long serialVersionUID = 1;
+
+    Unlisted() {
+      super("a table that was rewritten twice before anyone listed its files");
+    }
+  }
+
   /** A reader that starts earlier may understand it. */
   static final class LateStart extends NotPlain {
     private static final long serialVersionUID = 1;

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Follows which files are the run's tables, through one reading of the WAL. It starts from the last
@@ -164,8 +165,26 @@ final class RawTables {
           }
         }
       }
+      if (lsn > after) {
+        requireListedFiles(transaction);
+      }
     }
     return changes;
+  }
+
+  /**
+   * A rewrite removes the table's file. If no listed file has just taken over, the next is unknown.
+   * But this one is now known to have lasted until here, so its successors are awaited no longer.
+   */
+  private void requireListedFiles(RawTransaction transaction) throws NotPlain {
+    Set<Integer> rewritten =
+        current.stream()
+            .filter(file -> transaction.acts.contains(new Removes(file.locator())))
+            .map(file -> file.oid)
+            .collect(Collectors.toSet());
+    if (coming.removeIf(each -> rewritten.contains(each.file.oid))) {
+      throw new NotPlain.Unlisted();
+    }
   }
 
   private RowChange change(long lsn, Written write) throws NotPlain {

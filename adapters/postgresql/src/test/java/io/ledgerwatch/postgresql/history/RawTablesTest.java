@@ -1,6 +1,7 @@
 package io.ledgerwatch.postgresql.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ledgerwatch.postgresql.history.RawTransaction.Creates;
 import io.ledgerwatch.postgresql.history.RawTransaction.Is;
@@ -63,6 +64,16 @@ class RawTablesTest {
     assertThat(write(tables, 40, attached)).containsExactly(WRITE);
     assertThat(write(tables, 60, attached)).isEmpty();
     assertThat(write(tables, 61, FIRST)).containsExactly(WRITE);
+  }
+
+  @Test
+  void theCommitsBeforeARewriteIntoAnUnlistedFileNeedNoLaterFile() throws NotPlain {
+    RawTables tables = new RawTables(List.of(listing(10, FIRST), listing(60, file(1, 3, 900))), 20);
+
+    assertThat(write(tables, 25, FIRST)).containsExactly(WRITE);
+    assertThatThrownBy(() -> replace(tables, 30, FIRST, file(1, 2, 800)))
+        .isInstanceOf(NotPlain.Unlisted.class);
+    assertThat(tables.awaitsFiles()).isFalse();
   }
 
   private static void replace(RawTables tables, long lsn, TableFile old, TableFile next)
