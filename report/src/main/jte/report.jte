@@ -51,6 +51,9 @@
 @for(var violation : report.violations())
   @template.violation(page = page, violation = violation)
 @endfor
+@if(report.lostPayments() != null)
+  @template.lost(list = report.lostPayments())
+@endif
 
 <section>
   <h2>The run</h2>

@@ -71,6 +71,7 @@ text { fill: var(--soft); font-size: 11px; }
 .missed { color: var(--red); font-weight: 600; }
 .toned { color: var(--verdict); font-weight: 600; }
 .scroll { max-width: 100%; overflow-x: auto; }
+.tall { max-height: 24em; overflow-y: auto; white-space: nowrap; }
 .name { min-width: 9em; overflow-wrap: anywhere; }
 #events td:last-child { overflow-wrap: anywhere; }
 .timeline td { overflow-wrap: anywhere; }

@@ -24,6 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * The contents of {@code report.json}, field for field. docs/formats.md explains each.
  *
+ * @param lostPayments null unless the store lost acknowledged transfers, and the run has ended
  * @param ended whether the verdict is final
  * @param now the latest readings
  * @param faults at most {@link Reporter#MAX_EVENTS}, as with {@code pauses}
@@ -39,6 +40,7 @@ public record Report(
     Transfers transfers,
     Map<String, String> verifiedThrough,
     List<Violation> violations,
+    @Nullable LostPayments lostPayments,
     boolean ended,
     Instant updatedAt,
     Progress progress,

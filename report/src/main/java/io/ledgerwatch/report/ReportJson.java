@@ -35,6 +35,7 @@ public final class ReportJson {
           .add(Coverage.class, "ingredients", List.of())
           .add(Report.class, "coverage", Coverage.UNKNOWN)
           .add(Report.class, "latency", null)
+          .add(Report.class, "lostPayments", null)
           .add(Report.class, "objectives", List.of())
           .add(Report.class, "outages", null)
           .add(Report.class, "reads", null)

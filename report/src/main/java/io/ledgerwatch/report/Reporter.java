@@ -77,6 +77,7 @@ public final class Reporter {
 
   private final Set<String> warnings = new LinkedHashSet<>();
   private final Set<Reason> causes = new LinkedHashSet<>();
+  private @Nullable LostPayments lostPayments;
   private @Nullable Report finished;
 
   /**
@@ -164,6 +165,10 @@ public final class Reporter {
     if (causes.size() < MAX_REMARKS && causes.add(reason)) {
       note(reason.code() + ": " + reason.text());
     }
+  }
+
+  public synchronized void lostPayments(LostPayments list) {
+    lostPayments = list;
   }
 
   public Chronicle chronicle() {
@@ -344,6 +349,7 @@ public final class Reporter {
             Timeline.perSecond(known.verifiedTransfers(), known.elapsedMillis())),
         asText(setup.copies(), copy -> known.verifiedThrough().getOrDefault(copy, 0L)),
         violations,
+        lostPayments,
         ended,
         clock.instant(),
         new Report.Progress(

@@ -10,6 +10,7 @@ import io.ledgerwatch.cli.node.Wiring;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.disk.LogHistory;
+import io.ledgerwatch.report.LostPayments;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Words;
 import java.io.IOException;
@@ -17,8 +18,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -28,7 +31,7 @@ import picocli.CommandLine.Parameters;
     name = "history",
     header = "Prints a run's retained transfers as JSON Lines.",
     description =
-        "Each has id, from, to, amount, outcome and version. A log node keeps its newest 3 GiB unless"
+        "Each has id, from, to, amount, outcome and version, and \"lost\":true if lost.csv lists it. A log node keeps its newest 3 GiB unless"
             + " the plan sets harness.keep_log; standard error says if any are missing.")
 public final class HistoryCommand implements Callable<Integer> {
   @Parameters(
@@ -62,9 +65,12 @@ public final class HistoryCommand implements Callable<Integer> {
     if (disks.isEmpty()) {
       throw new UsageException("no log node kept its data in " + dirs);
     }
+    Set<String> lost = new HashSet<>();
+    dirs.forEach(dir -> lost.addAll(LostPayments.ids(dir)));
     BulkOutput out = new BulkOutput(BulkOutput.standardOutput());
     try {
-      LogHistory.Summary summary = LogHistory.read(disks, transfer -> append(out.line(), transfer));
+      LogHistory.Summary summary =
+          LogHistory.read(disks, transfer -> append(out.line(), transfer, lost));
       out.flush();
       HistoryGaps.of(
               summary,
@@ -82,7 +88,7 @@ public final class HistoryCommand implements Callable<Integer> {
   }
 
   /** No field needs escaping, and a JSON library would take most of the command's time. */
-  private static void append(StringBuilder line, Transfer transfer) {
+  private static void append(StringBuilder line, Transfer transfer, Set<String> lost) {
     line.append("{\"id\":\"").append(transfer.id());
     line.append("\",\"from\":").append(transfer.from());
     line.append(",\"to\":").append(transfer.to());
@@ -98,6 +104,9 @@ public final class HistoryCommand implements Callable<Integer> {
       line.append(i == 0 ? ",\"further_legs\":[" : ",");
       line.append("{\"account\":").append(leg.account()).append(",\"by\":").append(leg.by());
       line.append(i + 1 < transfer.further().size() ? "}" : "}]");
+    }
+    if (!lost.isEmpty() && lost.contains(transfer.id())) {
+      line.append(",\"lost\":true");
     }
     line.append(",\"outcome\":\"").append(Words.name(transfer.outcome()));
     if (transfer.outcome() == Outcome.COMMITTED && transfer.version() > 0) {

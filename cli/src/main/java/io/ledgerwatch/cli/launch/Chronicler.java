@@ -143,12 +143,10 @@ final class Chronicler implements AutoCloseable {
   }
 
   private void note(TransferId id, Acknowledgements.Heard heard) {
-    int members = deployment.store().settings().endpoints().size();
     Instant now = Instant.now();
-    boolean named = heard.member() >= 0 && heard.member() < members;
     chronicle.acknowledged(
         id.toString(),
-        named ? servers().get(heard.member()).node().name() : null,
+        deployment.member(heard.member()),
         now.minus(heard.sinceSent()),
         now.minus(heard.sinceAnswered()));
     answered.add(id);

@@ -23,6 +23,7 @@ import io.ledgerwatch.harness.facts.Outages;
 import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.hosted.Strike;
+import io.ledgerwatch.report.LostPayments;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Reporter;
 import io.ledgerwatch.report.View;
@@ -114,6 +115,7 @@ public final class Collector {
 
     saved.ifPresent(all -> evidence.write(findings, all::evidence));
 
+    takeLostPayments(reports, out, reporter);
     List<Strike> strikes = mergePlanted(folders, out);
     List<Reason> objections = new ArrayList<>();
     reports.stream()
@@ -157,6 +159,22 @@ public final class Collector {
     Report report = new RunVerdict(plan, folders, dues, clock, finished).give(reporter, objections);
     saved.ifPresent(all -> evidence.write(findings, all::evidence));
     return RunVerdict.requireWritten(report, files);
+  }
+
+  /** Each host that has the intent log on its disk has made a list, and the longest counts. */
+  private static void takeLostPayments(List<Word> reports, RunFolder out, Reporter reporter)
+      throws IOException {
+    Optional<Path> longest =
+        reports.stream()
+            .map(word -> word.folder().root().resolve(LostPayments.FILE))
+            .filter(Files::isRegularFile)
+            .max(Comparator.comparingLong(file -> file.toFile().length()));
+    if (longest.isPresent()) {
+      Files.copy(longest.get(), out.root().resolve(LostPayments.FILE));
+      readReport(new RunFolder(longest.get().resolveSibling("")))
+          .map(Report::lostPayments)
+          .ifPresent(reporter::lostPayments);
+    }
   }
 
   /** Takes violations whose facts are lost from the report that has them, with their evidence. */

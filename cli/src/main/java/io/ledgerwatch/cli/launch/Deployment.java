@@ -388,6 +388,13 @@ public final class Deployment implements AutoCloseable {
     return store;
   }
 
+  /** The node at the endpoint with this index; null if there is no such endpoint. */
+  @Nullable String member(int endpoint) {
+    return endpoint >= 0 && endpoint < store.settings().endpoints().size()
+        ? Servers.of(store.settings()).all().get(endpoint).node().name()
+        : null;
+  }
+
   StoreControl control() {
     return store.control(connection().network(), supervisor);
   }

@@ -320,6 +320,9 @@ public final class Launcher {
         chronicler) {
       objections = watch.run();
     }
+    if (watch.failed() && !interrupt.happened()) {
+      new LossLister(deployment).list(reporter());
+    }
     if (!plan.store().ingredients().use().isEmpty()) {
       reporter().coverage(Coverages.by(deployment));
     }

@@ -214,6 +214,7 @@ public record RunFolder(Path root, Path way) {
         root.resolve("evidence"),
         root.resolve("report.json"),
         root.resolve("report.html"),
+        root.resolve("lost.csv"),
         root.resolve("junit.xml"),
         root.resolve("metrics.prom"));
   }

@@ -5,10 +5,19 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.api.kit.Release;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.TransferId;
+import io.ledgerwatch.report.LostPayments;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +30,8 @@ class SourceAndReplicasIT {
   private static final String CRASH =
       "{after=\"ready\",at=\"1s\",action=\"kill\",target=\"member\",for=\"1s\"}";
 
+  private static final Pattern RECEIPT = Pattern.compile("@1=(\\d+)\\s+###\\s+@2='(\\d+) ");
+
   @TempDir Path dir;
 
   @Test
@@ -28,15 +39,23 @@ class SourceAndReplicasIT {
     Path mysqlbinlog = mysqlbinlog();
     try (Run run = Run.light(dir, "mysql-timeout.toml", "store.options.in_flight=12")) {
       JsonNode violation = run.expectViolation();
-      List<String> kept = transfers(mysqlbinlog, "member-[23]/data");
-      List<String> undone =
-          transfers(mysqlbinlog, "member-1/*").stream().filter(it -> !kept.contains(it)).toList();
+      Map<String, String> onlyOnTheOld = transfers(mysqlbinlog, "member-1/*");
+      onlyOnTheOld.keySet().removeAll(transfers(mysqlbinlog, "member-[23]/data").keySet());
+      List<String> undone = List.copyOf(onlyOnTheOld.keySet());
 
       assertThat(violation.get("kind").asString()).isEqualTo("lost-history");
       assertThat(violation.get("commit_label").asString()).isEqualTo(undone.get(0));
       // Those that were open at the kill were never acknowledged.
       assertThat(violation.at("/lost/transfers").asInt())
           .isBetween(undone.size() - 12, undone.size());
+      Set<String> listed = LostPayments.ids(dir.resolve("run"));
+      assertThat(listed)
+          .hasSize(violation.at("/lost/transfers").asInt())
+          .isSubsetOf(onlyOnTheOld.values());
+      String history = Program.ledgerwatch(dir, Map.of(), "history", "run").expect(0);
+      assertThat(history.lines().filter(line -> line.contains("\"lost\":true")))
+          .map(line -> line.split("\"", -1)[3])
+          .containsExactlyInAnyOrderElementsOf(listed);
     }
   }
 
@@ -67,14 +86,27 @@ class SourceAndReplicasIT {
     }
   }
 
-  /** The GTIDs of the commits that move money, in the binlogs of these folders. */
-  private List<String> transfers(Path mysqlbinlog, String folders) throws Exception {
+  /** By their GTIDs, the ids of the transfers in the binlogs of these folders, in order. */
+  private Map<String, String> transfers(Path mysqlbinlog, String folders) throws Exception {
     String script = "\"$0\" --no-defaults -v run/data/" + folders + "/binlog.0*";
     String binlog = Program.start(dir, "sh", "-c", script, mysqlbinlog.toString()).expect(0);
     return Stream.of(binlog.split("GTID_NEXT= '"))
         .filter(commit -> commit.contains("### UPDATE `ledgerwatch`.`account`"))
-        .map(commit -> commit.substring(0, commit.indexOf('\'')))
-        .toList();
+        .collect(
+            Collectors.toMap(
+                commit -> commit.substring(0, commit.indexOf('\'')),
+                SourceAndReplicasIT::transferId,
+                (one, same) -> one,
+                LinkedHashMap::new));
+  }
+
+  /** A commit's last row is its receipt. */
+  private static String transferId(String commit) {
+    MatchResult receipt =
+        RECEIPT.matcher(commit).results().reduce((earlier, later) -> later).orElseThrow();
+    return new TransferId(
+            Streams.ofSlotKey(Long.parseLong(receipt.group(1))), Long.parseLong(receipt.group(2)))
+        .toString();
   }
 
   /** MariaDB has a program of that name too. */

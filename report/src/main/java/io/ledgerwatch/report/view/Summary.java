@@ -80,6 +80,9 @@ public final class Summary {
         .forEach(line -> lines.add(row(line.label(), line.text())));
     report.notChecked().forEach(text -> lines.add(row("not checked", text)));
     report.warnings().forEach(text -> lines.add(row("warning", text)));
+    if (report.lostPayments() != null) {
+      lines.add(row("lost", report.lostPayments().text()));
+    }
     for (Violation violation : report.violations()) {
       if (violation.evidence() != null) {
         lines.add(row("replay", replay(dir.resolve(violation.evidence()).toString())));

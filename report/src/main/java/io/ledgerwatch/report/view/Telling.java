@@ -3,6 +3,7 @@ package io.ledgerwatch.report.view;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.report.Chronicle;
 import io.ledgerwatch.report.Coverage;
+import io.ledgerwatch.report.LostPayments;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Story;
 import io.ledgerwatch.report.Violation;
@@ -98,7 +99,9 @@ public record Telling(Report report, Violation violation) {
             : "it holds this page and the plan. Add the members' logs yourself.";
   }
 
-  /** The evidence and the servers' logs, as paths from the run's folder. */
+  /**
+   * The list of lost payments, the evidence and the servers' logs, as paths from the run's folder.
+   */
   public List<String> files() {
     JsonNode store = report.plan().path("store");
     boolean throwaway = store.path("endpoints").isEmpty();
@@ -106,7 +109,8 @@ public record Telling(Report report, Violation violation) {
         report.coverage().members().stream()
             .filter(any -> throwaway || store.path("commands").has("logs"))
             .map(member -> "logs/" + member.node() + (throwaway ? "" : "-fetched") + ".log");
-    return Stream.concat(Stream.ofNullable(violation.evidence()), logs).toList();
+    Stream<String> list = Stream.of(LostPayments.FILE).filter(any -> report.lostPayments() != null);
+    return Stream.of(list, Stream.ofNullable(violation.evidence()), logs).flatMap(s -> s).toList();
   }
 
   /** A version as the store prints it. */

@@ -3,8 +3,11 @@ package io.ledgerwatch.report.view;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.report.AppliedFault;
 import io.ledgerwatch.report.FakeRun;
+import io.ledgerwatch.report.LostPayments;
 import java.awt.image.BufferedImage;
 import java.io.File;
 import java.nio.file.Files;
@@ -64,6 +67,25 @@ class BrowserTest {
     assertThat(shown.select("[src], link, script")).isEmpty();
     BufferedImage screen = ImageIO.read(dir.resolve("screen.png").toFile());
     assertThat(pixels(screen.getSubimage(0, 0, screen.getWidth(), 150), RED)).isGreaterThan(1000);
+  }
+
+  @Test
+  void aLossListsItsPaymentsAndSaysIfTheyAreOnlyAPart() throws Exception {
+    FakeRun run = new FakeRun(new ReportFiles(dir));
+    run.findings = List.of(FakeRun.loss("a", 3));
+    Transfer lost = new Transfer(1, 5012, 3, 99, 4, Outcome.COMMITTED, 0, false);
+    run.reporter.lostPayments(
+        LostPayments.write(
+            dir,
+            List.of(LostPayments.Payment.of(lost, FakeRun.START, FakeRun.START, "member-1")),
+            "The audit counted 3."));
+    run.second(1000).reporter.finish(List.of());
+    Document shown = open("report.html");
+    assertThat(shown.select("#lost").text())
+        .contains(
+            "lists 1, which may be only a part of the loss. The audit counted 3.",
+            "w0-1-5012 account 3: -4 | account 99: +4 4 2027-01-05T02:00:07.000Z member-1");
+    assertThat(dir.resolve(shown.select("#lost a").attr("href"))).content().contains("w0-1-5012");
   }
 
   private Document open(String page) throws Exception {
