@@ -85,6 +85,11 @@ public class ForwardingStore implements Store {
   }
 
   @Override
+  public boolean addsDifferences() {
+    return inner.addsDifferences();
+  }
+
+  @Override
   public Map<String, IngredientSupport.Count> spellingCounts() {
     return inner.spellingCounts();
   }

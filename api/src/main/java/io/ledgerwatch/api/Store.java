@@ -91,6 +91,14 @@ public interface Store extends AutoCloseable {
     return false;
   }
 
+  /**
+   * Whether any number of transfers on one account can commit together, since the store adds each
+   * one's difference without a lock. If it {@link #takesChains}, it then gets them in any bank.
+   */
+  default boolean addsDifferences() {
+    return false;
+  }
+
   /** How often this connection has used each spelling, and each statement that is not routine. */
   default Map<String, IngredientSupport.Count> spellingCounts() {
     return Map.of();

@@ -26,6 +26,9 @@ public record Transactions(
    */
   public static final long CHAINED = -1;
 
+  /** For each write, where two balances go with one receipt. */
+  private static final int USUAL_BYTES = 11;
+
   /** A batch with no payments so far. */
   public Transactions(Longs ends, Longs keys, Longs stamps, Values expected, Values values) {
     this(ends, keys, stamps, expected, values, new ArrayList<>());
@@ -37,8 +40,8 @@ public record Transactions(
         new Longs(writes / 2),
         new Longs(writes),
         new Longs(writes),
-        new Values(writes),
-        new Values(writes));
+        new Values(writes, writes * USUAL_BYTES),
+        new Values(writes, writes * USUAL_BYTES));
   }
 
   /** The number of transactions. */

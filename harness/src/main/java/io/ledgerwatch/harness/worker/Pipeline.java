@@ -137,7 +137,8 @@ final class Pipeline {
   }
 
   private Round draw(int size) {
-    Round round = new Round(spec, workload, size, pacer.chains(), loop.nanoTime());
+    boolean chains = pacer.chains() || (store.takesChains() && store.addsDifferences());
+    Round round = new Round(spec, workload, size, chains, loop.nanoTime());
     for (int turns = 0; turns < streams.size() && round.size() < size; turns++) {
       WorkerStream stream = streams.takeTurn();
       if (stream != null) {

@@ -29,6 +29,7 @@ class ContentionTest {
 
   private final World world = new World(1);
   private final SimStore store = new SimStore(world);
+  private boolean addsDifferences;
 
   @ParameterizedTest
   @CsvSource({
@@ -66,6 +67,15 @@ class ContentionTest {
     assertThat(shareCommitted(accounts, skew, rate, nodes, commitMillis)).isBetween(0.9, 1.02);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 0.9, 1.02", "false, 0, 0.8"})
+  void onlyAStoreThatAddsDifferencesIsSentEveryTransferOnAHotAccountOfALargeBank(
+      boolean adds, double leastShare, double mostShare) {
+    store.takeChains();
+    addsDifferences = adds;
+    assertThat(shareCommitted(100_000, 2, 1000, 1, 40)).isBetween(leastShare, mostShare);
+  }
+
   private double shareCommitted(
       long accounts, double skew, long rate, int nodes, long commitMillis) {
     RunSpec spec = Specs.of(new Bank(1, accounts, accounts * 100, skew, 5), 16, rate, nodes, 1, 1);
@@ -95,6 +105,11 @@ class ContentionTest {
 
   private Store slow(SimNode node, long commitMillis) {
     return new ForwardingStore(store.connect(node)) {
+      @Override
+      public boolean addsDifferences() {
+        return addsDifferences;
+      }
+
       @Override
       public CompletableFuture<Commits> commit(Transactions batch) {
         CompletableFuture<Void> due = new CompletableFuture<>();
