@@ -156,6 +156,14 @@ final class Pacer {
     return Math.max(0, wait);
   }
 
+  /** What the next round waits for, if it is not due. */
+  TimeSpent.Hold hold(long now) {
+    if (!runs(now)) {
+      return TimeSpent.Hold.PAUSE;
+    }
+    return held ? TimeSpent.Hold.READERS : hasRoom() ? TimeSpent.Hold.RATE : TimeSpent.Hold.ANSWERS;
+  }
+
   int roundSize() {
     double wanted = rate == 0 ? largestRound() : credit / expectedShare() - inFlight;
     return (int) Math.max(1, Math.min(wanted, largestRound()));

@@ -40,6 +40,7 @@ final class Pipeline {
   private final List<Round> trickling = new ArrayList<>();
 
   private final Trickle trickle;
+  private final TimeSpent spent;
 
   /** Since when each round has been there, the oldest first. */
   private final Map<Round, Long> atTheStore = new LinkedHashMap<>();
@@ -71,6 +72,7 @@ final class Pipeline {
         new Trickle(spec.workerNodes().size(), store.shards().isPresent(), loop.nanoTime());
     this.unknowns = new UnknownOutcomes(loop, new Fencer(spec, store, loop), slots, pacer, health);
     this.tickedAt = loop.nanoTime();
+    this.spent = new TimeSpent(tickedAt);
     this.workload = new Workload(spec.bank());
     this.acknowledgements = new Acknowledgements(loop);
   }
@@ -89,6 +91,10 @@ final class Pipeline {
     unknowns.markStuckStreams();
     List.copyOf(logging).forEach(this::readIfLogged);
     startRounds();
+  }
+
+  TimeSpent timeSpent() {
+    return spent;
   }
 
   Trickle trickle() {
@@ -125,6 +131,8 @@ final class Pipeline {
     while (wait == 0 && startRound()) {
       wait = pacer.nanosUntilDue(loop.nanoTime());
     }
+    long now = loop.nanoTime();
+    spent.heldBy(wait == 0 ? TimeSpent.Hold.SLOTS : pacer.hold(now), now);
     if (wait > 0 && wait < Workers.TICK.toNanos() && !alarmSet) {
       alarmSet = true;
       loop.schedule(
@@ -179,6 +187,7 @@ final class Pipeline {
       return;
     }
     long readAt = loop.nanoTime();
+    spent.took(TimeSpent.Step.LOG, readAt - round.drawnAt());
     atTheStore.put(round, readAt);
     long[] keys = round.keysToRead(accounts);
     if (keys.length == 0) {
@@ -217,6 +226,7 @@ final class Pipeline {
       return;
     }
     long sentAt = loop.nanoTime();
+    spent.took(TimeSpent.Step.READ, sentAt - readAt);
     health.sent(count);
     CompletableFuture<Commits> answers = round.send(store, batch);
     CompletableFuture<Long> answeredAt = answers.thenApply(given -> loop.nanoTime());
@@ -227,6 +237,7 @@ final class Pipeline {
           if (failure != null) {
             throw new IllegalStateException("replies were not written down", failure);
           }
+          spent.took(TimeSpent.Step.COMMIT, loop.nanoTime() - sentAt);
           health.answered(sentAt, count, answeredAt.join());
           round.note(answers.join(), sentAt, acknowledgements);
           if (round.committed() == 0) {

@@ -14,11 +14,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The workers of one node: takes orders, and keeps streams open. */
 public final class Workers implements Load {
   static final Duration TICK = Duration.ofMillis(100);
 
+  private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
   private static final Duration KEEP_ALIVE = Duration.ofMillis(250);
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -70,6 +73,9 @@ public final class Workers implements Load {
   public void direct(Order order) {
     long now = loop.nanoTime();
     health.ordered(order.runMillis());
+    if (order.mode() == Mode.STOP && !stopped) {
+      LOG.info(pipeline.timeSpent().describe());
+    }
     // A run never goes back from its closing, so any other order after a stop is a stale one.
     stopped |= order.mode() == Mode.STOP;
     if (order.mode() == Mode.RUN && !stopped) {
