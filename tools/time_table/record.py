@@ -39,16 +39,15 @@ def read_json(path: Path) -> Any:
         return None
 
 
-def machine() -> dict[str, float]:
-    """Seconds of each kind of CPU time and of the busiest disk, and bytes on the busiest link."""
+def machine() -> dict[str, Any]:
+    """Seconds of each kind of CPU time and of the busiest disk, and the bytes of each link."""
     ticks = read("/proc/stat").split()[1:]
     sample = {name: int(count) / TICKS for name, count in zip(CPU_FIELDS, ticks)}
     links = [line.replace(":", " ").split() for line in read("/proc/net/dev").splitlines()[2:]]
-    link = max(links, key=lambda fields: int(fields[1]) + int(fields[9]))
     disks = [line.split() for line in read("/proc/diskstats").splitlines()]
     return sample | {
-        "received": int(link[1]),
-        "sent": int(link[9]),
+        "received": {fields[0]: int(fields[1]) for fields in links},
+        "sent": {fields[0]: int(fields[9]) for fields in links},
         "disk": max((int(fields[12]) for fields in disks), default=0) / 1000,
     }
 
@@ -85,6 +84,7 @@ def progress(report: Any) -> dict[str, Any]:
         "committed": report["transfers"]["committed"],
         "granted": pace["granted_per_second"],
         "backlog_millis": pace["backlog_millis"],
+        "waits": report["now"]["waits"],
         "snapshot_millis": report["now"]["snapshot_millis"],
     }
 

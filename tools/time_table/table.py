@@ -42,6 +42,9 @@ class Host:
         def rise(*keys: str) -> float:
             return sum(last[key] - first[key] for key in keys)
 
+        def busiest_link(key: str) -> float:
+            return max(count - first[key].get(name, 0) for name, count in last[key].items())
+
         threads = Counter(last["threads"])
         threads.subtract(first["threads"])
         apart = {
@@ -62,8 +65,8 @@ class Host:
         return {name: value / cores for name, value in spent.items()} | {
             "busy": 1 - spent["idle"] / cores,
             "disk": rise("disk") / seconds,
-            "sent": rise("sent") / seconds / 1e6,
-            "received": rise("received") / seconds / 1e6,
+            "sent": busiest_link("sent") / seconds / 1e6,
+            "received": busiest_link("received") / seconds / 1e6,
             "own seconds": own,
         }
 
@@ -131,6 +134,16 @@ def waits(hosts: list[Host]) -> str:
     return rows(("worker nodes, ms", "median", "most"), lines)
 
 
+def latency(host: Host) -> str:
+    """A host of a fleet has no latency of the whole run, so this is by the second."""
+    waits = [one["waits"] for one in host.samples if one["phase"] == "load"]
+    typical, slow = (median(one[key] for one in waits) for key in ("median_micros", "p99_micros"))
+    return (
+        "In the median second, a transfer of the slowest worker node took"
+        f" {typical / 1000:,.0f} ms, and the slowest 1% took over {slow / 1000:,.0f} ms."
+    )
+
+
 def markdown(files: list[Path]) -> str:
     hosts = [Host(file) for file in files]
     zero = min(host.times[0] for host in hosts)
@@ -161,5 +174,6 @@ def markdown(files: list[Path]) -> str:
             "Under load:",
             use_rows(by_role),
             waits(hosts),
+            latency(hosts[0]),
         ]
     )
