@@ -162,6 +162,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 | [The figures of release 0.1.0](figures-of-0.1.0.md) | How fast was the first release, how soon did it name a bug, and what did it miss? |
 | [The first run](first-run.md) | What did the first whole version do, and how fast? |
 | [Throughput](throughput.md) | What limits the top rate? |
+| [Where the time goes](where-the-time-goes.md) | On 300 and 500 machines, how long is each phase, and what do the machines wait for? |
 | [Fleet scaling](fleet-scaling.md) | How does a fleet scale, and where does it stop? |
 | [A night](a-night.md) | Does anything grow over 1.7 billion transfers? |
 | [A thousand machines](thousand-machines.md) | Do the promises hold with a third of a large fleet away? Measured on 500, with the present audit. |

@@ -8,3 +8,78 @@ One machine with 32 cores holds some 150 nodes and has no real network, so only 
 2. At `"max"` with 200,000,000 accounts, 300 machines committed 505,000 a second while the median one was a third busy. What do they wait for, and what is the next ceiling once readers no longer lower the load?
 
 300 machines come first, because they are the fewest that a plan sizes for 1,500,000 a second. 1,000 are asked for only if 300 hold.
+
+## How it was measured
+
+300 machines held. 1,000 were then asked for and refused, because no more than 500 were to be had. So **the main job ran on 500 machines**, and `"max"` on 300.
+Each figure is one run with 60 s of load, of the code at `bc1aaa39` with the workers' log line added. Each machine has one core and 4 GB, and its network goes through a tunnel that uses the same core.
+A fixed loop ran between 0.64 and 1.88 times as fast as on the median machine. `tools/time_table` sampled `/proc` and the host's report once a second, which took under 1% of each core.
+
+## The table
+
+| | the main job, 500 machines | `"max"` at skew 0.6, 200,000,000 accounts, 300 machines |
+|---|---|---|
+| verdict | pass | pass |
+| transfers | 3,706,588 committed, 59% of the attempts aborted | 32,209,752 committed, 5% aborted |
+| a second | 59,211 committed, 57,785 verified | 519,110 committed, 382,312 verified |
+| **it took** | **114 s** | **154 s** |
+| **the limit** | **62 s** | **23 s** for as many transfers |
+| how the limit was counted | The plan fixes 60 s. Add 1 s to start a JVM, and two snapshots at the 0.3 s that one took under load. | The one thread that orders commits took 0.33 µs for each, which makes 11 s. Add 1 s to start, two snapshots at the measured 3.5 s, and a guess of as much again for the fill. |
+| CPU under load, beside the design's floor of 6 µs a transfer | 3,432 s, beside 22 | 4,135 s without the launchers, beside 193 |
+| one transfer on the slowest worker node: typical, slowest 1% | 114 ms, 199 ms | 422 ms, 713 ms |
+
+Seconds from the first machine's start until **half, 90% and the last** had finished each phase:
+
+| phase | the main job | why the last were last | `"max"` | why the last were last |
+|---|---|---|---|---|
+| start | 3.8, 4.9, **30.3** | A fault of one machine. It got its command 15 s late, and its launcher then had no CPU time for 7 s. | 3.2, 4.3, 7.5 | The last three were fully busy starting Java, at usual speed. |
+| opening | 33.0, 34.3, 37.3 | That same machine. All others waited: half had done their work by 24 s. | 57.3, 57.6, 58.4 | All waited for the lead auditor, which hashed 200,000,000 opening balances alone from 24 s to 54 s. |
+| load | 95.4, 96.4, 96.9 | No tail. The plan ends it, and hosts hear of that in turn. | 119.1, 119.9, 120.5 | The same. |
+| closing | 97.9, 98.5, 99.4 | No tail. | 141.2, 142.0, 142.6 | All waited for the lead auditor, which was full throughout, and for a few auditors that took 80 to 100%. Three more snapshots ended in that time. |
+| end | 111.9, 112.8, 114.0 | Every host waits, idle, so that all others hear the verdict. | 152.0, 152.8, 153.8 | The same. |
+
+The share of all machines' time, up to the 90% of each phase. *Sending* is the nodes' time in the kernel and all CPU time outside the run's processes, which is mostly the tunnel. *Stolen* is what the hypervisor took.
+
+| phase | main job: computing | sending | stolen | waiting | disk busy | `"max"`: computing | sending | stolen | waiting | disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|
+| start | 48% | 21% | 1% | 30% | 11% | 65% | not apart | 3% | 33% | 3% |
+| opening | 17% | 9% | 1% | 74% | 1% | 11% | 16% | 6% | 68% | 0% |
+| load | 8% | 9% | 1% | **83%** | 1% | 19% | 18% | 8% | **56%** | 1% |
+| closing | 14% | 4% | 1% | 82% | 1% | 9% | 13% | 7% | 72% | 0% |
+| end | 2% | 5% | 1% | 94% | 0% | 2% | 7% | 4% | 88% | 0% |
+
+In the `"max"` run the sampler did not see the launchers, so their time, about 3% under load, counts as sending. It also mixed up two network devices, so that run has no bytes. Both faults are mended.
+
+| role, under load | main job: machines | computing | sending | waiting | MB/s out | `"max"`: machines | computing | sending | waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| lead auditor | 1 | 37% | 31% | 27% | 1.3 | 1 | 30% | 43% | **8%** |
+| other auditors | 196 | 9% | 8% | 84% | 0.3 | 98 | 26% | 19% | 47% |
+| workers | 200 | 6% | 7% | 89% | 0.1 | 24 | 17% | 19% | 57% |
+| log nodes | 48 | 9% | 17% | 74% | 0.2 | 30 | 7% | 13% | 74% |
+| commit nodes | 3 | 27% | 24% | 47% | 2.8 | 27 | 12% | 17% | 62% |
+| the primary's storage nodes | 8 | 23% | 43% | **25%** | 2.7 | 30 | 21% | 25% | 46% |
+| other storage nodes | 24 | 13% | 11% | 75% | 1.4 | 90 | 16% | 16% | 61% |
+
+What the median worker node waited for. Every other role waits for the workers' transfers.
+
+| | the main job | `"max"` |
+|---|---|---|
+| a round: the log, the read, the commit | 5, 74 and 73 ms | 11, 56 and 184 ms |
+| the next round waited for the ordered rate | 91% of the time | **69%**, which was the audit's grant |
+| for answers, with as many attempts under way as it may have | 8% | 31% |
+| for a free receipt slot, or for readers | 1% | under 1% |
+
+## What it shows
+
+1. **The machines wait, so coordination has to change.** At `"max"` the audit held the load back for 43 s of 62, mostly for readers of single rows. A reader counted as late once three steps took over 120 ms, and a read from a storage node that is being scanned takes half of that by itself.
+2. **A round is long.** With 24 worker nodes and 16,384 attempts each, 250 to 330 ms allow about 1,200,000 a second. A read waits for the slowest of 30 shards. A shard's one thread spends 33 to 44% of its samples in scans and 11 to 15% on checkpoints, and only 10% on applying commits.
+3. **One machine is full: the lead auditor.** Under load most of its core goes to the count of its messages, in the tunnel and the kernel. Its own profile is half signing and sockets, and a quarter JSON and the merging of facts.
+
+The main job is within twice its limit. Beyond the load, it spends 30 s on starting and opening, and 15 s on spreading the verdict. Its fullest machines are the primary's, because each of 200 worker nodes reads all eight shards in every round.
+
+## Two further runs
+
+- **The next ceiling.** A trial build on the 300 machines let readers lower nothing. It committed 1,017,000 and 1,221,000 a second in two stretches of 4 s. Then a profiler was attached to the lead auditor and to 30 other nodes, and that stall was enough to unseat the leader. Auditors took the lead ten more times. Each successor began from its predecessor's braked grant, which fell from 510,000 to 2,000 a second. The run passed, with 309,235 verified a second.
+- **A third cut off.** On the 500 machines, 148 nodes and the lead auditor were cut off under the main job's load, and two bugs struck 9 s later. Both were reported within 1.3 s. They were named exactly, and proven first, after 7.9 s (`lost-acked-commit`) and 5.7 s (`skipped-stream-entry`).
+
+The two visits took 153 core-hours.

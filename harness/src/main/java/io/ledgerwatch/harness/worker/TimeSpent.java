@@ -1,7 +1,10 @@
 package io.ledgerwatch.harness.worker;
 
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Where a worker node's time goes: what its next round waits for, and what its rounds do. */
@@ -26,9 +29,8 @@ final class TimeSpent {
     COMMIT
   }
 
-  private final long[] heldNanos = new long[Hold.values().length];
-  private final long[] stepNanos = new long[Step.values().length];
-  private final long[] steps = new long[Step.values().length];
+  private final Map<Hold, Long> heldNanos = new EnumMap<>(Hold.class);
+  private final Map<Step, LongSummaryStatistics> stepNanos = new EnumMap<>(Step.class);
   private Hold hold = Hold.PAUSE;
   private long heldAt;
 
@@ -36,33 +38,34 @@ final class TimeSpent {
     heldAt = now;
   }
 
-  /** Notes what the next round waits for from now on. Pauses are not counted. */
+  /** Notes what the next round waits for from now on. */
   void heldBy(Hold next, long now) {
-    heldNanos[hold.ordinal()] += hold == Hold.PAUSE ? 0 : now - heldAt;
+    heldNanos.merge(hold, now - heldAt, Long::sum);
     hold = next;
     heldAt = now;
   }
 
   void took(Step step, long nanos) {
-    stepNanos[step.ordinal()] += nanos;
-    steps[step.ordinal()]++;
+    times(step).accept(nanos);
   }
 
-  /** A line for the node's log, which {@code tools/time_table} reads. */
+  /** A line for the node's log, which {@code tools/time_table} reads. Pauses are left out. */
   String describe() {
     String rounds =
         Arrays.stream(Step.values())
-            .map(
-                step ->
-                    figure(step, stepNanos[step.ordinal()] / Math.max(1, steps[step.ordinal()])))
+            .map(step -> figure(step, (long) times(step).getAverage()))
             .collect(Collectors.joining(" "));
     String holds =
         Arrays.stream(Hold.values())
             .filter(one -> one != Hold.PAUSE)
-            .map(one -> figure(one, heldNanos[one.ordinal()]))
+            .map(one -> figure(one, heldNanos.getOrDefault(one, 0L)))
             .collect(Collectors.joining(" "));
     return "Milliseconds of a mean round: %s; in which the next round waited for: %s"
         .formatted(rounds, holds);
+  }
+
+  private LongSummaryStatistics times(Step step) {
+    return stepNanos.computeIfAbsent(step, first -> new LongSummaryStatistics());
   }
 
   private static String figure(Enum<?> name, long nanos) {
