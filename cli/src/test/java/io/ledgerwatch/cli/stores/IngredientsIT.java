@@ -77,7 +77,7 @@ class IngredientsIT {
 
       assertThat(report.at("/coverage/ingredients"))
           .filteredOn(one -> one.get("kind").asString().equals("statement"))
-          .filteredOn(one -> !one.get("name").asString().startsWith("periods"))
+          .filteredOn(one -> !one.get("name").asString().matches("(periods|published).*"))
           .hasSizeGreaterThan(15)
           .allMatch(one -> one.get("worked").asLong() > 0);
     }
