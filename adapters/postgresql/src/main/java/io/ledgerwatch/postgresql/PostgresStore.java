@@ -64,7 +64,7 @@ final class PostgresStore implements Store {
   /** The store, with the statements among its ingredients. */
   static Store open(StoreSettings settings, CopyKind kind) {
     PostgresStore store = new PostgresStore(settings, kind);
-    return new WithStatements(store, store.members, settings.ingredients());
+    return new WithStatements(store, store.members, settings);
   }
 
   PostgresStore(StoreSettings settings, CopyKind kind) {

@@ -1,5 +1,7 @@
 package io.ledgerwatch.postgresql;
 
+import io.ledgerwatch.sql.Shelter;
+import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.BankStatement;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.Ingredient;
@@ -26,26 +28,25 @@ final class WithStatements extends ForwardingStore {
   private final Members members;
 
   /** It closes the members with the store. */
-  WithStatements(Store store, Members members, List<Ingredient> ingredients) {
+  WithStatements(Store store, Members members, StoreSettings settings) {
     super(store);
     this.members = members;
     for (PostgresServer server : members.servers()) {
       String copy = BlockingStore.copyName(threads.size());
       Pool own = new Pool(copy + "-statement", 2, PostgresServer.USUAL);
       threads.add(own);
-      new SqlStatements(
-              server.layout(),
-              PostgresIngredients.sql(server.layout()),
-              () ->
-                  SqlSnapshot.open(
-                      server.reads(),
-                      own,
-                      new Reads(server.layout()),
-                      connection -> false,
-                      snapshot -> StandbyShelter.over(snapshot, members)),
-              counts)
-          .among(ingredients, copy)
-          .forEach(statements::add);
+      for (Ingredient one : settings.ingredients()) {
+        // A shelter holds cleanup back, and a race with cleanup is what a drawn statement looks for.
+        Shelter.Maker shelters =
+            snapshot -> one.routine() || !settings.owned() ? StandbyShelter.over(snapshot, members) : Shelter.NONE;
+        new SqlStatements(
+                server.layout(),
+                PostgresIngredients.sql(server.layout()),
+                () -> SqlSnapshot.open(server.reads(), own, new Reads(server.layout()), connection -> false, shelters),
+                counts)
+            .among(List.of(one), copy)
+            .forEach(statements::add);
+      }
     }
   }
 
