@@ -51,7 +51,13 @@ BUGS = [
         MONEY,
         control="postgresql-18.6",
     ),
-    Bug("pg-merge-hot-row", "postgresql-17.0", (".*merge(?!-join).*",), control="postgresql-15.20"),
+    Bug(
+        "pg-merge-hot-row",
+        "postgresql-17.0",
+        ("merge.*",),
+        MONEY,
+        control="postgresql-15.20",
+    ),
     Bug(
         "pg-returning-old",
         "postgresql-18.4",
@@ -85,7 +91,7 @@ BUGS = [
     Bug(
         "pg-bitmap-vacuum",
         "postgresql-17.0",
-        ("entries", "vacuum.*"),
+        ("vacuum-entries", "no-standby-feedback|replace-.*"),
         STATEMENT,
         control="postgresql-15.20",
     ),
@@ -99,7 +105,8 @@ BUGS = [
     Bug(
         "pg-cluster-savepoint",
         "postgresql-18.6",
-        (".*(rewrite|cluster).*",),
+        ("migrate-entries",),
+        STATEMENT,
         control="postgresql-15.20",
     ),
     Bug("mysql-online-rebuild", "mysql-8.4.2", (".*(optimize|in-place)",), control="mysql-9.6.0"),
@@ -115,7 +122,14 @@ BUGS = [
         control_keys=("ingredients.use=['compact', 'read-before-and-after']",),
     ),
     Bug("debezium-restart", ""),
-    Bug("pg-long-fork", "", disputed=True),
+    Bug(
+        "pg-long-fork",
+        "postgresql-18.6",
+        failure=STATEMENT,
+        plan=("store.options.one_order=true", "ingredients.draw=[]"),
+        control_keys=("store.options.one_order=false",),
+        disputed=True,
+    ),
     Bug(
         "mariadb-lost-update",
         "mariadb",

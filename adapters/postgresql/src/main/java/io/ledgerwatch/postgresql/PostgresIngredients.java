@@ -1,5 +1,6 @@
 package io.ledgerwatch.postgresql;
 
+import io.ledgerwatch.sql.IngredientSessions;
 import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.api.IngredientSupport;
 import io.ledgerwatch.api.StoreSettings;
@@ -50,7 +51,6 @@ final class PostgresIngredients implements IngredientSupport {
     }
     boolean needsProcedure =
         options.transfersApart()
-            || options.keepsJournal()
             || options.hasOwnPooler()
             || !options.waitsForEach()
             || options.all().text("batch").isPresent()
@@ -59,7 +59,7 @@ final class PostgresIngredients implements IngredientSupport {
       sql(SchemaNames.of(options, settings.prefix())).validate(ingredient);
       if (needsProcedure && ingredient.kind() == Ingredient.Kind.SPELLING) {
         throw new IllegalArgumentException(
-            "a spelling sends each transfer by itself, straight to the primary, so it does not go with a pooler, journal, batch, wait_for or query_timeout_seconds");
+            "a spelling sends each transfer by itself, straight to the primary, so it does not go with a pooler, batch, wait_for or query_timeout_seconds");
       }
     }
   }
@@ -83,12 +83,7 @@ final class PostgresIngredients implements IngredientSupport {
 
   private static final class OnPrimary implements Session {
     private final Members members;
-    private final Set<Connection> busy = ConcurrentHashMap.newKeySet();
-
-    /** Each ingredient has sessions of its own, so that what one sets does not reach another. */
-    private final Map<User, Connections> sessions = new ConcurrentHashMap<>();
-
-    private record User(String ingredient, PostgresServer server) {}
+    private final IngredientSessions sessions = new IngredientSessions();
 
     OnPrimary(Members members) {
       this.members = members;
@@ -101,26 +96,11 @@ final class PostgresIngredients implements IngredientSupport {
         // The raw WAL names only files, so none may come and go without being listed.
         server.run(PostgresServer.USUAL, on -> FileListing.update(on, server.layout()));
       }
-      Connections own =
-          sessions.computeIfAbsent(
-              new User(ingredient.name(), server),
-              user ->
-                  (ingredient.onFollower() ? LocalPostgres.asSuperuser(server) : server).asGuest());
-      Connection connection = own.take();
-      busy.add(connection);
-      boolean sound = false;
-      try {
-        boolean ran = run(connection, ingredient, server.layout());
-        sound = true;
-        return ran;
-      } catch (SQLException e) {
-        // Companions conflict all the time, and a new session would cost more than their work.
-        sound = String.valueOf(e.getSQLState()).matches("(23|40).*") && rollsBack(connection);
-        throw own.failed(e);
-      } finally {
-        busy.remove(connection);
-        own.giveBack(connection, sound);
-      }
+      return sessions.run(
+          ingredient.name(),
+          server,
+          () -> (ingredient.onFollower() ? LocalPostgres.asSuperuser(server) : server).asGuest(),
+          connection -> run(connection, ingredient, server.layout()));
     }
 
     private static boolean mayRewriteTheBank(Ingredient job) {
@@ -155,19 +135,9 @@ final class PostgresIngredients implements IngredientSupport {
       return true;
     }
 
-    private static boolean rollsBack(Connection connection) {
-      try {
-        Sql.execute(connection, "ROLLBACK");
-        return true;
-      } catch (SQLException broken) {
-        return false;
-      }
-    }
-
     @Override
     public void close() {
-      busy.forEach(Connections::abort);
-      sessions.values().forEach(Connections::close);
+      sessions.close();
       members.close();
     }
   }
