@@ -35,6 +35,7 @@ final class PostgresIngredients implements IngredientSupport {
             "schema_oid",
                 "to_regnamespace(%s)"
                     .formatted(SchemaNames.literal(SchemaNames.quote(layout.schema()))),
+            "account_oid", "to_regclass(%s)".formatted(SchemaNames.literal(layout.name(SqlTable.ACCOUNT))),
             "account", layout.name(SqlTable.ACCOUNT),
             "receipt", layout.name(SqlTable.RECEIPT),
             "marker", layout.name(SqlTable.MARKER)));
