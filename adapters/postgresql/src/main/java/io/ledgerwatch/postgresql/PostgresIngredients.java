@@ -1,6 +1,5 @@
 package io.ledgerwatch.postgresql;
 
-import io.ledgerwatch.sql.IngredientSessions;
 import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.api.IngredientSupport;
 import io.ledgerwatch.api.StoreSettings;
@@ -10,15 +9,13 @@ import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.cluster.LocalPostgres;
 import io.ledgerwatch.postgresql.history.FileListing;
-import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.IngredientSessions;
 import io.ledgerwatch.sql.IngredientSql;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
 /**
@@ -35,7 +32,8 @@ final class PostgresIngredients implements IngredientSupport {
             "schema_oid",
                 "to_regnamespace(%s)"
                     .formatted(SchemaNames.literal(SchemaNames.quote(layout.schema()))),
-            "account_oid", "to_regclass(%s)".formatted(SchemaNames.literal(layout.name(SqlTable.ACCOUNT))),
+            "account_oid",
+                "to_regclass(%s)".formatted(SchemaNames.literal(layout.name(SqlTable.ACCOUNT))),
             "account", layout.name(SqlTable.ACCOUNT),
             "receipt", layout.name(SqlTable.RECEIPT),
             "marker", layout.name(SqlTable.MARKER)));

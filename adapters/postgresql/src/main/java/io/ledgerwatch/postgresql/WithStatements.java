@@ -1,17 +1,17 @@
 package io.ledgerwatch.postgresql;
 
-import io.ledgerwatch.sql.Shelter;
-import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.BankStatement;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.api.IngredientSupport.Count;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.sql.Reads;
+import io.ledgerwatch.sql.Shelter;
 import io.ledgerwatch.sql.SqlSnapshot;
 import io.ledgerwatch.sql.SqlStatements;
 import java.util.ArrayList;
@@ -36,13 +36,23 @@ final class WithStatements extends ForwardingStore {
       Pool own = new Pool(copy + "-statement", 2, PostgresServer.USUAL);
       threads.add(own);
       for (Ingredient one : settings.ingredients()) {
-        // A shelter holds cleanup back, and a race with cleanup is what a drawn statement looks for.
+        // A shelter holds cleanup back, and a race with cleanup is what a drawn statement looks
+        // for.
         Shelter.Maker shelters =
-            snapshot -> one.routine() || !settings.owned() ? StandbyShelter.over(snapshot, members) : Shelter.NONE;
+            snapshot ->
+                one.routine() || !settings.owned()
+                    ? StandbyShelter.over(snapshot, members)
+                    : Shelter.NONE;
         new SqlStatements(
                 server.layout(),
                 PostgresIngredients.sql(server.layout()),
-                () -> SqlSnapshot.open(server.reads(), own, new Reads(server.layout()), connection -> false, shelters),
+                () ->
+                    SqlSnapshot.open(
+                        server.reads(),
+                        own,
+                        new Reads(server.layout()),
+                        connection -> false,
+                        shelters),
                 counts)
             .among(List.of(one), copy)
             .forEach(statements::add);

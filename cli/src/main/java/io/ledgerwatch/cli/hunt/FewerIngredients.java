@@ -2,13 +2,15 @@ package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.api.Ingredient.Kind;
 import io.ledgerwatch.cli.plan.IngredientDefinition;
+import io.ledgerwatch.cli.plan.Ingredients;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.node.ArrayNode;
@@ -16,16 +18,25 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The plans that a shrink tries in order to find the ingredients that a failure needs. */
 final class FewerIngredients {
+  private static final String STATEMENT = io.ledgerwatch.audit.Kind.WRONG_STATEMENT.label() + "-";
+
   private FewerIngredients() {}
 
-  /** The largest cuts first: all ingredients, all but one kind, half of a kind, and then each. */
-  static List<Plan> of(Plan plan) {
+  /**
+   * The likeliest cuts first: what the finding does not point to, all ingredients, one kind, half
+   * of a kind, and then each.
+   *
+   * @param finding the id of the failure
+   */
+  static List<Plan> of(Plan plan, String finding) {
     List<IngredientDefinition> all =
         plan.store().ingredients().use().stream().filter(one -> !isSize(one)).toList();
     Set<List<IngredientDefinition>> cuts = new LinkedHashSet<>();
+    Set<String> tables = tablesOf(plan, finding);
+    cuts.add(all.stream().filter(one -> !bearsOn(plan, one, tables)).toList());
     cuts.add(all);
     for (Kind kind : Kind.values()) {
-      cuts.add(all.stream().filter(one -> one.kind() != kind).toList());
+      cuts.add(all.stream().filter(one -> one.kind() == kind).toList());
     }
     for (Kind kind : Kind.values()) {
       List<IngredientDefinition> alike = all.stream().filter(one -> one.kind() == kind).toList();
@@ -34,6 +45,24 @@ final class FewerIngredients {
     }
     all.forEach(one -> cuts.add(List.of(one)));
     return cuts.stream().filter(cut -> !cut.isEmpty()).map(cut -> without(plan, cut)).toList();
+  }
+
+  /** The further tables whose rule a finding is about. There are none if it is about the bank. */
+  static Set<String> tablesOf(Plan plan, String finding) {
+    return finding.startsWith(STATEMENT)
+        ? tables(plan, finding.substring(STATEMENT.length()))
+        : Set.of();
+  }
+
+  private static Set<String> tables(Plan plan, String name) {
+    Map<String, IngredientDefinition> known = plan.store().ingredients().known(plan.store().kind());
+    return Stream.concat(Stream.of(name), Ingredients.required(known, name).stream())
+        .filter(one -> known.containsKey(one) && known.get(one).kind() == Kind.TABLE)
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean bearsOn(Plan plan, IngredientDefinition one, Set<String> tables) {
+    return one.kind() == Kind.SETTING || tables(plan, one.name()).equals(tables);
   }
 
   /** The same plan, with its bank's size no longer tied to a setting. */
@@ -60,8 +89,9 @@ final class FewerIngredients {
     }
     List<String> gone = new ArrayList<>(plan.store().ingredients().defined().keySet());
     gone.removeAll(names(kept));
-    gone.removeIf(
-        name -> Objects.requireNonNull(plan.store().ingredients().defined().get(name)).always());
+    plan.store().ingredients().defined().values().stream()
+        .filter(one -> one.always() && names(kept).containsAll(one.requires()))
+        .forEach(one -> gone.remove(one.name()));
     ObjectNode tree = (ObjectNode) plan.toTree();
     ObjectNode table = tree.withObjectProperty("ingredients").without("draw");
     table

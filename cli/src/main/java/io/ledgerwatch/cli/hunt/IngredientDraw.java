@@ -188,13 +188,7 @@ final class IngredientDraw {
 
   /** All that it requires, directly or not, apart from what the plan uses anyway. */
   private List<String> required(IngredientDefinition one) {
-    List<String> all = new ArrayList<>(one.requires());
-    for (int i = 0; i < all.size(); i++) {
-      Stream.ofNullable(known.get(all.get(i)))
-          .flatMap(each -> each.requires().stream())
-          .filter(name -> !all.contains(name))
-          .forEach(all::add);
-    }
+    List<String> all = new ArrayList<>(Ingredients.required(known, one.name()));
     all.removeAll(given.names());
     return all;
   }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.hunt;
 
+import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.launch.Preflight;
 import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.Plan;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +35,13 @@ final class Shrink {
   private final int tries;
   private final long deadline;
   private final Set<Plan> tried = new HashSet<>();
+
+  /** The plans of which every try has passed. */
+  private final List<Plan> passed = new ArrayList<>();
+
+  /** How many runs have failed in some other way, or were inconclusive. */
+  private int unclear;
+
   private int runs;
   private @Nullable RunProcess example;
 
@@ -54,7 +63,10 @@ final class Shrink {
     Optional<Plan> best = firstThatFails(starts);
     for (Function<Plan, List<Plan>> way :
         List.<Function<Plan, List<Plan>>>of(
-            Smaller::fewerFaults, FewerIngredients::of, Smaller::shorter, Smaller::fewerAccounts)) {
+            Smaller::fewerFaults,
+            this::fewerIngredients,
+            Smaller::shorter,
+            Smaller::fewerAccounts)) {
       for (Optional<Plan> next = best;
           next.isPresent();
           next = firstThatFails(way.apply(next.get()))) {
@@ -94,7 +106,9 @@ final class Shrink {
     }
     int failures = 0;
     for (RunProcess run : batch) {
-      boolean fails = run.report().filter(this::failsAlike).isPresent();
+      Optional<Report> report = run.report();
+      boolean fails = report.filter(one -> failsAlike(plan, one)).isPresent();
+      unclear += fails || report.filter(one -> one.verdict() == Verdict.PASS).isPresent() ? 0 : 1;
       RunProcess spent = fails ? example : run;
       if (spent != null) {
         spent.delete();
@@ -115,17 +129,37 @@ final class Shrink {
         + (ingredients.isEmpty() ? "" : ", with " + String.join(", ", ingredients));
   }
 
+  /** What has passed with some ingredients is not tried again with only a part of them. */
+  private List<Plan> fewerIngredients(Plan plan) {
+    return FewerIngredients.of(plan, original.id()).stream()
+        .filter(
+            fewer ->
+                passed.stream()
+                    .noneMatch(
+                        one ->
+                            one.faults().equals(fewer.faults())
+                                && one.duration().equals(fewer.duration())
+                                && one.store()
+                                    .ingredients()
+                                    .names()
+                                    .containsAll(fewer.store().ingredients().names())))
+        .toList();
+  }
+
   private Optional<Plan> firstThatFails(List<Plan> plans)
       throws IOException, InterruptedException, ExecutionException {
     for (Plan plan : plans) {
       if (!isOutOfTime() && tried.add(plan) && isValid(plan)) {
         boolean fails = false;
+        int unclearBefore = unclear;
         for (int done = 0; done < tries && !fails && !isOutOfTime(); done += jobs) {
           fails = failures(plan, Math.min(jobs, tries - done)) > 0;
         }
         System.err.println(size(plan) + (fails ? ": fails" : ": does not fail"));
         if (fails) {
           return Optional.of(plan);
+        } else if (unclear == unclearBefore) {
+          passed.add(plan);
         }
       }
     }
@@ -143,12 +177,17 @@ final class Shrink {
     }
   }
 
-  /** One lost transfer and a thousand are the same failure, though their kinds differ. */
-  private boolean failsAlike(Report report) {
+  /**
+   * One lost transfer and a thousand are the same failure, though their kinds differ. The broken
+   * rules of two further tables are not, though they have one kind.
+   */
+  private boolean failsAlike(Plan plan, Report report) {
     return report.violations().stream()
         .anyMatch(
             one ->
-                one.kind().equals(original.kind())
+                (one.kind().equals(original.kind())
+                        && FewerIngredients.tablesOf(plan, one.id())
+                            .equals(FewerIngredients.tablesOf(plan, original.id())))
                     || (one.lost() != null && original.lost() != null));
   }
 }

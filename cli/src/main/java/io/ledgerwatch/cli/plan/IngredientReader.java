@@ -73,6 +73,9 @@ final class IngredientReader {
       }
     }
     meetNeeds(root, table, use);
+    new Ingredients(use, draw, never, defined)
+        .drawnIn(root.table("store").name("kind", Plan.Store.DEFAULT_KIND))
+        .forEach(one -> defined.put(one.name(), one));
     return new Ingredients(use, draw, never, defined);
   }
 

@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.plan;
 
 import io.ledgerwatch.api.Ingredient;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +37,18 @@ public record Ingredients(
     Map<String, IngredientDefinition> known = new TreeMap<>(IngredientReader.bundled(storeKind));
     known.putAll(defined);
     return known;
+  }
+
+  /** All that an ingredient requires, directly or not. */
+  public static List<String> required(Map<String, IngredientDefinition> known, String name) {
+    List<String> all = new ArrayList<>(List.of(name));
+    for (int i = 0; i < all.size(); i++) {
+      Stream.ofNullable(known.get(all.get(i)))
+          .flatMap(each -> each.requires().stream())
+          .filter(other -> !all.contains(other))
+          .forEach(all::add);
+    }
+    return all.subList(1, all.size());
   }
 
   /** Those in use, and those that they always bring along. */

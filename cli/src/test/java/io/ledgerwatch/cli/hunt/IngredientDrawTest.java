@@ -93,7 +93,7 @@ class IngredientDrawTest {
   void aShrinkDropsEachSettingWithItsKeysAndNeverGrowsTheBank() {
     Plan plan = BASE.set("ingredients.use=['large', 'hot', 'dear']").plan();
 
-    assertThat(FewerIngredients.of(plan))
+    assertThat(FewerIngredients.of(plan, "missing-leg"))
         .allSatisfy(
             one -> {
               assertThat(one.bank().accounts()).isEqualTo(9000);
@@ -118,7 +118,8 @@ class IngredientDrawTest {
         .filteredOn(names -> names.contains("dear"))
         .isNotEmpty()
         .allMatch(names -> names.contains("hot"));
-    assertThat(FewerIngredients.of(file.set("ingredients.use=['hot', 'dear']").plan()))
+    assertThat(
+            FewerIngredients.of(file.set("ingredients.use=['hot', 'dear']").plan(), "missing-leg"))
         .map(IngredientDrawTest::names)
         .containsOnly(List.of(), List.of("hot"));
   }
@@ -136,6 +137,21 @@ class IngredientDrawTest {
     plans(BASE).forEach(plan -> draw.learn(plan, names(plan).contains("dear")));
 
     assertThat(seedsWithIt.getAsLong()).isBetween(1L, before / 3);
+  }
+
+  @Test
+  void aShrinkFirstDropsWhatTheFindingDoesNotPointTo() {
+    Plan plan =
+        PlanFile.of("plan", "store.kind = 'postgresql'")
+            .set("ingredients.use=['merge', 'small-cache', 'wallets', 'vacuum-wallets', 'purses']")
+            .plan();
+
+    assertThat(
+            names(FewerIngredients.of(plan, "wrong-statement-each-deposit-has-its-wallet").get(0)))
+        .containsExactly("small-cache", "wallets", "vacuum-wallets");
+    Plan ofTheBank = FewerIngredients.of(plan, "missing-leg-7-primary").get(0);
+    assertThat(names(ofTheBank)).containsExactly("merge", "small-cache");
+    assertThat(ofTheBank.toToml()).doesNotContain("wallet");
   }
 
   private static List<Plan> plans(PlanFile file) {
