@@ -70,14 +70,12 @@ final class CommitBugs {
 
   /** Commits or refuses, rightly or not. Returns the version that the client is told, or 0. */
   long commit(Attempt attempt, Draft draft) {
-    CommitEntry.Writes writes = draft.writes();
-    int firstNew = writes.keys().size();
+    int firstNew = draft.size();
     long told = decide(attempt, draft);
-    for (int i = firstNew; i < writes.keys().size(); i++) {
-      long number = Numbers.read(writes.values(), i);
-      current.remove(writes.keys().get(i));
-      if (number != Numbers.NONE) {
-        current.put(writes.keys().get(i), number);
+    for (int i = firstNew; i < draft.size(); i++) {
+      current.remove(draft.key(i));
+      if (draft.number(i) != Numbers.NONE) {
+        current.put(draft.key(i), draft.number(i));
       }
     }
     return told;

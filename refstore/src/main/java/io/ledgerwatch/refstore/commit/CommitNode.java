@@ -45,6 +45,7 @@ public final class CommitNode implements AutoCloseable {
   private final RaftMember<CommitLog> member;
   private final FeedServer feed;
   private final ThreadLoop loop = new ThreadLoop("sequencer");
+  private final Encoders encoders;
   private final Backlog backlog = new Backlog();
   private @Nullable Tenure tenure;
 
@@ -58,6 +59,7 @@ public final class CommitNode implements AutoCloseable {
     this.network = network;
     group = RefStoreLayout.commitGroupOf(network.self());
     this.logBudgetBytes = logBudgetBytes;
+    encoders = new Encoders(layout);
     Planted strikes = new Planted(plantedFile, network, layout.mode());
     planted = strikes;
     member =
@@ -90,6 +92,7 @@ public final class CommitNode implements AutoCloseable {
     feed.close();
     member.close();
     loop.close();
+    encoders.close();
     planted.close();
   }
 
@@ -102,8 +105,10 @@ public final class CommitNode implements AutoCloseable {
       return CompletableFuture.completedFuture(
           CommitCalls.encode(CommitCalls.refused(batch.size())));
     }
+    Surveyed surveyed = new Surveyed(batch);
     return asLeader(
-        bytes, (leader, reply) -> leader.commit(new Request(batch, bytes, Map.of(), reply)));
+        bytes,
+        (leader, reply) -> leader.commit(new Request(surveyed, bytes, Map.of(), false, reply)));
   }
 
   private CompletableFuture<Out> append(CommitEntry entry) {
@@ -175,7 +180,7 @@ public final class CommitNode implements AutoCloseable {
         new Resolver(
             term, state, recent, layout.mode(), Clock.systemUTC(), ShardSplitter.in(layout));
     Sequencer sequencer =
-        new Sequencer(loop, server, resolver, planted, layout, new CommitClient(layout, network));
+        new Sequencer(loop, server, resolver, encoders, planted, layout, new CommitClient(layout, network));
     if (layout.mode().timestamps()) {
       sequencer.followClock();
     }

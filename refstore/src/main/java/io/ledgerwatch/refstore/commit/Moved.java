@@ -14,22 +14,36 @@ import io.ledgerwatch.wire.Out;
 record Moved(long first, long transfers, long amount, long largest) {
   static final Moved NOTHING = new Moved(0, 0, 0, 0);
 
-  static Moved by(CommitEntry.Writes writes, long last) {
-    long first = 0;
-    long transfers = 0;
-    long sum = 0;
-    long largest = 0;
-    for (int t = 0, from = 0; t < writes.versions(); t++) {
-      int to = (int) writes.ends().get(t);
-      if (to - from > 1) {
-        long amount = Numbers.amount(writes.values(), to - 1);
-        first = transfers++ == 0 ? last - writes.versions() + t + 1 : first;
+  /** Counts one transaction after another. */
+  static final class Counter {
+    private long first;
+    private long transfers;
+    private long sum;
+    private long largest;
+
+    /** Takes a transaction, with the amount that its last write names. */
+    void count(long version, int writes, long amount) {
+      if (writes > 1) {
+        first = transfers++ == 0 ? version : first;
         sum = saturated(sum + amount);
         largest = Math.max(largest, amount);
       }
+    }
+
+    Moved total() {
+      return new Moved(first, transfers, sum, largest);
+    }
+  }
+
+  static Moved by(CommitEntry.Writes writes, long last) {
+    Counter counter = new Counter();
+    for (int t = 0, from = 0; t < writes.versions(); t++) {
+      int to = (int) writes.ends().get(t);
+      long amount = to == from ? 0 : Numbers.amount(writes.values(), to - 1);
+      counter.count(last - writes.versions() + t + 1, to - from, amount);
       from = to;
     }
-    return new Moved(first, transfers, sum, largest);
+    return counter.total();
   }
 
   static Moved read(In in) {

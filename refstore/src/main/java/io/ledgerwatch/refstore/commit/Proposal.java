@@ -1,5 +1,7 @@
 package io.ledgerwatch.refstore.commit;
 
+import io.ledgerwatch.refstore.feed.ShardSplitter;
+import io.ledgerwatch.refstore.feed.CommitEntry;
 import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Planted;
@@ -61,6 +63,12 @@ record Proposal(
         in.flag() ? Chunk.read(in) : null,
         Grant.read(in),
         Grant.read(in));
+  }
+
+  /** The same, with the rows that it was made for. */
+  Proposal with(CommitEntry entry, ShardSplitter shards) {
+    Chunk rows = Chunk.encode(follows, last, entry, shards);
+    return new Proposal(term, millis, hits, moved, follows, last, rows, grants, settled);
   }
 
   /** Whether it would change nothing. */

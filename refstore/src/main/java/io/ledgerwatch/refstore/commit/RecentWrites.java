@@ -22,11 +22,15 @@ final class RecentWrites {
   private static final long TAG = (1L << TAG_BITS) - 1;
   private static final long MOST_ABOVE_HORIZON = Long.MAX_VALUE >>> TAG_BITS;
 
-  /** Receipts come in runs, so this many adjacent keys have adjacent buckets. */
-  private static final int RUN = 8;
+  /** Receipts come in runs, so keys that differ only in these low bits have adjacent buckets. */
+  private static final int RUN_BITS = 3;
+
+  private static final int RUN = 1 << RUN_BITS;
 
   private final long[] places;
   private final int bucketMask;
+  private final int shift;
+  private int[] fetching = {};
   private long horizon;
   private boolean empty = true;
 
@@ -37,6 +41,7 @@ final class RecentWrites {
   RecentWrites(int bucketBits) {
     places = new long[PLACES << bucketBits];
     bucketMask = (1 << bucketBits) - 1;
+    shift = Long.SIZE - bucketBits - TAG_BITS;
   }
 
   /** From now on, any key may have been written at any version up to this one. */
@@ -85,23 +90,31 @@ final class RecentWrites {
 
   /** Loads the buckets of these keys in a short loop, so the cache misses overlap. */
   void prefetch(Longs keys, int from, int to) {
-    long sum = 0;
-    for (int i = from; i < to; i++) {
-      int at = bucket(hash(keys.get(i)));
-      sum += places[at] + places[at + PLACES - 1];
+    if (fetching.length < to - from) {
+      fetching = new int[to - from];
     }
-    touched = sum;
+    for (int i = from; i < to; i++) {
+      fetching[i - from] = bucket(hash(keys.get(i)));
+    }
+    touched = touch(places, fetching, to - from);
   }
 
-  /** The bucket is in its high half, and the tag in its low bits. */
-  private static long hash(long key) {
-    long mixed = (key & -RUN) * 0x9E3779B97F4A7C15L;
-    mixed = (mixed ^ (mixed >>> 32)) * 0xD6E8FEB86659FD93L;
-    return (mixed ^ (mixed >>> 44)) + (key & (RUN - 1)) * ((1L << Integer.SIZE) + 1);
+  private static long touch(long[] places, int[] buckets, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += places[buckets[i]] + places[buckets[i] + PLACES - 1];
+    }
+    return sum;
+  }
+
+  /** The tag is in its low bits, and the bucket above that. */
+  private long hash(long key) {
+    long mixed = (key >>> RUN_BITS) * 0x9E3779B97F4A7C15L;
+    return (mixed >>> shift) + (key & (RUN - 1)) * ((1L << TAG_BITS) + 1);
   }
 
   private int bucket(long hash) {
-    return ((int) (hash >>> Integer.SIZE) & bucketMask) * PLACES;
+    return ((int) (hash >>> TAG_BITS) & bucketMask) * PLACES;
   }
 
   /** All ones if the place has the hash's tag, and otherwise zero. */

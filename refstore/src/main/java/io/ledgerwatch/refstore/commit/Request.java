@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * @param barrier whether it is told its version in the log, and not its position
  */
 record Request(
-    Transactions batch,
+    Surveyed surveyed,
     int bytes,
     Map<Integer, LostReplies.Loss> losses,
     boolean barrier,
@@ -24,16 +24,18 @@ record Request(
       int bytes,
       Map<Integer, LostReplies.Loss> losses,
       CompletableFuture<Out> reply) {
-    this(batch, bytes, losses, false, reply);
+    this(new Surveyed(batch), bytes, losses, false, reply);
   }
 
-  /**
-   * A transaction with no writes. Once it commits, it is above all that was acknowledged before.
-   */
+  /** A transaction with no writes. Once it commits, it is above all that was acknowledged before. */
   static Request barrier(CompletableFuture<Out> reply) {
     Transactions empty = new Transactions(0);
     empty.end();
-    return new Request(empty, 0, Map.of(), true, reply);
+    return new Request(new Surveyed(empty), 0, Map.of(), true, reply);
+  }
+
+  Transactions batch() {
+    return surveyed.batch();
   }
 
   void answer(Commits commits) {

@@ -33,20 +33,30 @@ final class Resolver {
   private final InstantSource clock;
   private final Switches switches = new Switches(this::reported);
   private final CommitBugs bugs = new CommitBugs(switches);
-  private final CommitEntry.Writes drafted =
-      new CommitEntry.Writes(new Longs(0), new Longs(0), new Values(0));
+  
 
   /** What the log will be once all proposals so far have committed. */
   private LogState state;
 
   private long clockVersion;
 
-  /** What to propose, and what each request is told if that commits. */
+  /**
+   * What to propose, and what each request is told if that commits.
+   *
+   * @param head the proposal without its rows
+   */
   record Resolved(
-      Proposal proposal,
+      Proposal head,
+      Draft draft,
       List<Commits> answers,
       List<Proposal.Hit> toldHits,
-      List<Transactions> tornOff) {}
+      List<Transactions> tornOff) {
+
+    /** Any thread may encode the rows, with a splitter of its own. */
+    Proposal proposal(ShardSplitter shards) {
+      return head.with(draft.gather(), shards);
+    }
+  }
 
   /** The same for outlines. */
   record Ruled(Proposal proposal, List<Ruling> rulings) {}
@@ -79,12 +89,13 @@ final class Resolver {
   /** The answers to some requests. The proposal takes no version if all were refused. */
   Resolved resolve(List<Request> requests) {
 
-    Draft draft = new Draft(state.version(), base(), recent, drafted);
+    int writes = requests.stream().mapToInt(request -> request.batch().keys().size()).sum();
+    Draft draft = new Draft(state.version(), base(), recent, writes);
     List<Commits> answers = requests.stream().map(request -> resolve(request, draft)).toList();
     draft.endPosition(mode.step());
-    long last = draft.writes().versions() == 0 ? state.version() : draft.version();
-    return new Resolved(
-        proposal(last, draft.writes()), answers, switches.takeTold(), bugs.takeTornOff());
+    Proposal head = head(draft.isEmpty() ? state.version() : draft.version(), draft.moved());
+    state = state.after(head);
+    return new Resolved(head, draft, answers, switches.takeTold(), bugs.takeTornOff());
   }
 
   /**
@@ -158,10 +169,10 @@ final class Resolver {
 
   /** An entry that only moves the newest version on. */
   Proposal tick() {
-    Draft nothing = new Draft(state.version(), base(), recent, drafted);
+    Draft nothing = new Draft(state.version(), base(), recent, 0);
     nothing.end();
     nothing.endPosition(mode.step());
-    return proposal(nothing.version(), nothing.writes());
+    return proposal(nothing.version(), nothing.gather());
   }
 
   /** The entry that takes the store back, once it is known what the other groups have logged. */
@@ -199,6 +210,7 @@ final class Resolver {
   private Commits resolve(Request request, Draft draft) {
     Transactions batch = request.batch();
     Commits answer = new Commits(batch.size());
+    draft.begin(request.surveyed());
     // The primary answers the clients, so its slips are in the replies too.
     Numbering numbering =
         request.barrier() ? Numbering.PLAIN : state.turns().numbering(mode, RefStoreLayout.PRIMARY);
@@ -270,19 +282,23 @@ final class Resolver {
     return state.turns().reported(mode, version);
   }
 
+  /** An entry with no transfer in it. */
   private Proposal proposal(long last, CommitEntry entry) {
-    Proposal proposal =
-        new Proposal(
-            term,
-            clock.millis(),
-            entry.versions() == 0 ? List.of() : switches.takeHits(),
-            entry instanceof CommitEntry.Writes writes ? Moved.by(writes, last) : Moved.NOTHING,
-            state.version(),
-            last,
-            Chunk.encode(state.version(), last, entry, shards),
-            List.of(),
-            List.of());
+    Proposal proposal = head(last, Moved.NOTHING).with(entry, shards);
     state = state.after(proposal);
     return proposal;
+  }
+
+  private Proposal head(long last, Moved moved) {
+    return new Proposal(
+        term,
+        clock.millis(),
+        last == state.version() ? List.of() : switches.takeHits(),
+        moved,
+        state.version(),
+        last,
+        null,
+        List.of(),
+        List.of());
   }
 }

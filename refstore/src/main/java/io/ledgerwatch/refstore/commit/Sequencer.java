@@ -23,6 +23,7 @@ final class Sequencer extends Tenure {
   private static final Duration CLOCK_PERIOD = Duration.ofMillis(20);
 
   private final Resolver resolver;
+  private final Encoders encoders;
   private final Planted planted;
   private final LostReplies lostReplies;
   private final CommitClient otherGroups;
@@ -37,11 +38,13 @@ final class Sequencer extends Tenure {
       Loop loop,
       RatisServer<CommitLog> server,
       Resolver resolver,
+      Encoders encoders,
       Planted planted,
       RefStoreLayout layout,
       CommitClient otherGroups) {
     super(loop, server, resolver.term());
     this.resolver = resolver;
+    this.encoders = encoders;
     this.planted = planted;
     this.otherGroups = otherGroups;
     lostReplies = new LostReplies(loop, layout.seed(), this::commit);
@@ -89,11 +92,10 @@ final class Sequencer extends Tenure {
       List<Request> requests = takeRequests();
       requests.replaceAll(request -> lostReplies.thin(request, resolver.switches()));
       Resolver.Resolved resolved = resolver.resolve(requests);
-      Proposal proposal = resolved.proposal();
-      if (proposal.isEmpty()) {
+      if (resolved.head().isEmpty()) {
         answer(requests, resolved, true);
       } else {
-        propose(proposal, committed -> answer(requests, resolved, committed));
+        propose(encoders.encode(resolved), committed -> answer(requests, resolved, committed));
       }
     }
     // Each carrier has one question open, which bounds these entries.

@@ -1,5 +1,8 @@
 package io.ledgerwatch.refstore.commit;
 
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.protocol.Message;
+import java.util.concurrent.CompletableFuture;
 import io.ledgerwatch.refstore.raft.RatisServer;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.Loop;
@@ -23,6 +26,7 @@ abstract class Tenure {
   final long term;
   private final RatisServer<CommitLog> server;
   private final Queue<Request> waiting = new ArrayDeque<>();
+  private CompletableFuture<?> lastHandedOver = CompletableFuture.completedFuture(null);
   private int inFlight;
   private boolean broken;
   private boolean timerSet;
@@ -113,9 +117,17 @@ abstract class Tenure {
   }
 
   final void propose(Proposal proposal, Consumer<Boolean> then) {
+    propose(CompletableFuture.completedFuture(proposal.encode()), then);
+  }
+
+  /** Entries reach Raft in the order of these calls, in whatever order they are encoded. */
+  final void propose(CompletableFuture<ByteString> encoded, Consumer<Boolean> then) {
     inFlight++;
+    CompletableFuture<CompletableFuture<Message>> handedOver =
+        lastHandedOver.thenCombine(encoded, (earlier, entry) -> server.propose(entry));
+    lastHandedOver = handedOver;
     loop.when(
-        server.propose(proposal.encode()),
+        handedOver.thenCompose(outcome -> outcome),
         (outcome, failure) -> {
           inFlight--;
           boolean committed =

@@ -43,10 +43,10 @@ class OutlineTest {
       Resolver.Resolved resolved =
           whole.resolve(List.of(new Request(batch, 0, Map.of(), new CompletableFuture<>())));
       Resolver.Ruled ruled = rule(outlined, List.of(), batch);
-      assertThat(ruled.proposal().last()).isEqualTo(resolved.proposal().last());
+      assertThat(ruled.proposal().last()).isEqualTo(resolved.head().last());
       Commits answer = resolved.answers().get(0);
       last = ruled.proposal().last();
-      long version = last - resolved.proposal().chunk().transactions();
+      long version = last - resolved.draft().gather().versions();
       for (int t = 0; t < batch.size(); t++) {
         int step = ruled.rulings().get(0).steps()[t];
         version += step;

@@ -237,7 +237,7 @@ class ResolverTest {
   private Commits commit(Transactions batch) {
     Resolver.Resolved resolved =
         resolver.resolve(List.of(new Request(batch, 0, Map.of(), new CompletableFuture<>())));
-    apply(resolved.proposal());
+    apply(resolved.proposal(ShardSplitter.ofOneShard()));
     resolver.switches().replied(resolved.toldHits());
     return CommitCalls.commits(CommitCalls.encode(resolved.answers().get(0)).toIn(), batch.size());
   }
