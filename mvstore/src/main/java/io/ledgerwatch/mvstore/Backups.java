@@ -35,7 +35,7 @@ public final class Backups {
         table,
         0,
         (key, values, i) -> {
-          if (!pages.reading(offset(number) + key).has(offset(number) + key)) {
+          if (!pages.rows().has(pages.reading(offset(number) + key))) {
             table.put(version, key, absent, 0);
           }
         });
@@ -44,7 +44,7 @@ public final class Backups {
         offset(number),
         (key, values, i) -> {
           Values now = new Values(1);
-          pages.reading(key).addTo(now, key);
+          pages.rows().addTo(now, pages.reading(key));
           if (!now.same(0, values, i)) {
             table.put(version, key, values, i);
           }
@@ -61,11 +61,11 @@ public final class Backups {
     for (KeyRange run = pages.firstRun(offset, end);
         run.from() < end;
         run = pages.firstRun(run.to(), end)) {
-      RowPage page = pages.reading(run.from());
-      Values values = new Values(RowPage.ROWS);
+      
+      Values values = new Values(RowPages.ROWS);
       for (long key = run.from(); key < run.to(); key++) {
-        if (page.has(key)) {
-          page.addTo(values, key);
+        if (pages.rows().has(pages.reading(key))) {
+ pages.rows().addTo(values, pages.reading(key));
           visitor.visit(key - offset, values, values.size() - 1);
         }
       }

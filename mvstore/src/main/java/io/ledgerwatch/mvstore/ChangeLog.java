@@ -107,14 +107,14 @@ final class ChangeLog {
   /**
    * Logs some writes and makes them.
    *
-   * @param pages the page of each of them, from index 0 on
+   * @param found the row of each of them, from index 0 on
    */
-  void append(Longs versions, Longs written, Values values, int from, int to, RowPage[] pages) {
-    check(versions.array(), written.array(), from, to);
+  void append(Longs versions, Longs written, Values values, int from, int to, CurrentRows rows, int[] found) {
+ check(versions.array(), written.array(), from, to);
     opened.versions().addAll(versions, from, to);
     opened.keys().addAll(written, from, to);
     opened.after().addAll(values, from, to);
-    write(versions.array(), written.array(), values, from, to, pages);
+    write(versions.array(), values, from, to, rows, found);
     open.firstVersion = opened.versions().get(0);
     open.lastVersion = lastVersion;
     open.size = opened.size();
@@ -261,17 +261,16 @@ final class ChangeLog {
   }
 
   private void write(
-      long[] versions, long[] written, Values values, int from, int to, RowPage[] pages) {
+      long[] versions, Values values, int from, int to, CurrentRows rows, int[] found) {
     Values before = opened.before();
     int[] back = open.back;
     long position = end();
     for (int i = from; i < to; i++, position++) {
-      RowPage page = pages[i - from];
-      long key = written[i];
-      back[row(position)] = (int) Math.min(position - page.lastChange(key), ChangeBlock.NO_EARLIER);
-      page.addTo(before, key);
-      page.stamp(key, versions[i], position);
-      page.set(key, values, i);
+      int row = found[i - from];
+      back[row(position)] = (int) Math.min(position - rows.lastChange(row), ChangeBlock.NO_EARLIER);
+      rows.addTo(before, row);
+      rows.stamp(row, versions[i], position);
+      rows.set(row, values, i);
     }
   }
 

@@ -170,7 +170,7 @@ final class ChangesPage {
       if (isFull()) {
         return key;
       }
-      long change = pages.reading(key).lastChange(key);
+      long change = pages.rows().lastChange(pages.reading(key));
       for (steps++; change > cursor.next; steps++) {
         change = cursor.log.previous(change);
       }

@@ -1,131 +1,106 @@
 package io.ledgerwatch.mvstore;
 
 import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.api.Keys;
-import io.ledgerwatch.api.Longs;
-import io.ledgerwatch.api.Values;
 import java.util.Arrays;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
 
-/** The pages of a table. Those of the lowest billion keys are in an array, the rest hashed. */
+/**
+ * Gives each key the number of its row among the {@link CurrentRows}. A page is 256 consecutive keys,
+ * with consecutive rows. The pages of the lowest billion keys are found in an array, the rest by
+ * hash. Keys without a page share one that stays empty.
+ */
 final class RowPages {
-  private static final int LOW_PAGES = 1 << 22;
+  static final int KEY_BITS = 8;
+  static final int ROWS = 1 << KEY_BITS;
 
-  private final RowPage.Shared shared = new RowPage.Shared();
-  private final RowPage empty = new RowPage(shared);
-  private final Long2ObjectHashMap<RowPage> high = new Long2ObjectHashMap<>();
+  private static final int LOW_PAGES = 1 << 22;
+  private static final int EMPTY = 0;
+
+  private final CurrentRows rows = new CurrentRows();
   private final NavigableSet<Long> numbers = new TreeSet<>();
-  private RowPage[] low = {};
+
+  /** These give each page's first row. */
+  private final Long2LongHashMap high = new Long2LongHashMap(EMPTY);
+
+  private int[] low = {};
 
   /** A worker's receipts come in runs, so the last hashed page is likely to be the next. */
   private long lastNumber = -1;
 
-  private RowPage last = empty;
+  private int last;
 
-  /** Keeps the compiler from dropping the loads of {@link #fetch}. */
-  @SuppressWarnings("UnusedVariable")
-  private long fetched;
-
-  /** A column with about the room that the values of some keys need. */
-  static Values columnFor(Longs keys) {
-    long receipts = 0;
-    for (int i = 0; i < keys.size(); i++) {
-      receipts += Keys.table(keys.get(i)) & 1;
-    }
-    return new Values(keys.size(), (int) (4L * keys.size() + 28 * receipts));
+  RowPages() {
+    rows.addPage();
   }
 
-  /** The page of a key, which must not be written to: keys without one share an empty page. */
-  RowPage reading(long key) {
-    long number = key >>> RowPage.KEY_BITS;
-    return number < low.length ? low[(int) number] : hashed(number);
+  static int slot(long key) {
+    return (int) key & (ROWS - 1);
   }
 
-  /**
-   * Finds the pages of some keys, and draws their rows into the cache. These loops are short enough
-   * for the processor to wait for many rows at once, which a loop that uses the rows is not.
-   *
-   * @param found gets each page as {@link #reading} gives it, from index 0 on
-   */
-  void fetch(long[] keys, int from, int to, RowPage[] found) {
-    find(keys, from, to, found);
-    fetched = touch(keys, from, to, found) + touchText(keys, from, to, found);
+  CurrentRows rows() {
+    return rows;
   }
 
-  /** The same, with each page as {@link #writing} gives it. */
-  void fetchForWriting(long[] keys, int from, int to, RowPage[] found) {
-    fetch(keys, from, to, found);
+  /** The row of a key, which must not be written to. */
+  int reading(long key) {
+    long number = key >>> KEY_BITS;
+    return (number < low.length ? low[(int) number] : hashed(number)) + slot(key);
+  }
+
+  int writing(long key) {
+    int row = reading(key);
+    return row < ROWS ? create(key >>> KEY_BITS) + slot(key) : row;
+  }
+
+  /** Finds the rows of some keys, from index 0 on, and draws them into the cache. */
+  void fetch(long[] keys, int from, int to, int[] found) {
     for (int i = from; i < to; i++) {
-      if (found[i - from] == empty) {
-        found[i - from] = writing(keys[i]);
-      }
+      found[i - from] = reading(keys[i]);
     }
+    rows.touch(found, to - from);
   }
 
-  RowPage writing(long key) {
-    RowPage page = reading(key);
-    return page == empty ? create(key >>> RowPage.KEY_BITS) : page;
+  void fetchForWriting(long[] keys, int from, int to, int[] found) {
+    for (int i = from; i < to; i++) {
+      found[i - from] = writing(keys[i]);
+    }
+    rows.touch(found, to - from);
   }
 
   /** The first run of keys from {@code from} to {@code to} that lies in one page; may be empty. */
   KeyRange firstRun(long from, long to) {
-    Long number = numbers.ceiling(from >>> RowPage.KEY_BITS);
-    long first = number == null ? to : number << RowPage.KEY_BITS;
+    long first = from;
+    if (reading(from) < ROWS) {
+      Long number = numbers.ceiling(from >>> KEY_BITS);
+      first = number == null ? to : number << KEY_BITS;
+    }
     return first >= to
         ? new KeyRange(to, to)
-        : new KeyRange(Math.max(from, first), Math.min(to, first + RowPage.ROWS));
+        : new KeyRange(first, Math.min(to, first - slot(first) + ROWS));
   }
 
-  long bytes() {
-    return shared.bytes;
-  }
-
-  private void find(long[] keys, int from, int to, RowPage[] found) {
-    for (int i = from; i < to; i++) {
-      found[i - from] = reading(keys[i]);
-    }
-  }
-
-  private static long touch(long[] keys, int from, int to, RowPage[] found) {
-    long sum = 0;
-    for (int i = from; i < to; i++) {
-      sum += found[i - from].touch(keys[i]);
-    }
-    return sum;
-  }
-
-  private static long touchText(long[] keys, int from, int to, RowPage[] found) {
-    long sum = 0;
-    for (int i = from; i < to; i++) {
-      sum += found[i - from].touchText(keys[i]);
-    }
-    return sum;
-  }
-
-  private RowPage hashed(long number) {
+  private int hashed(long number) {
     if (number != lastNumber) {
       lastNumber = number;
-      last = high.getOrDefault(number, empty);
+      last = (int) high.get(number);
     }
     return last;
   }
 
-  private RowPage create(long number) {
-    lastNumber = -1;
-    RowPage page = new RowPage(shared);
+  private int create(long number) {
+    int first = rows.addPage();
     numbers.add(number);
+    lastNumber = -1;
     if (number >= LOW_PAGES) {
-      high.put(number, page);
+      high.put(number, first);
     } else {
       if (number >= low.length) {
-        int had = low.length;
         low = Arrays.copyOf(low, (int) Math.min(LOW_PAGES, 2 * number + 1));
-        Arrays.fill(low, had, low.length, empty);
       }
-      low[(int) number] = page;
+      low[(int) number] = first;
     }
-    return page;
+    return first;
   }
 }

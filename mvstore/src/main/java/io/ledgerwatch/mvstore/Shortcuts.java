@@ -20,16 +20,16 @@ final class Shortcuts {
 
   /** The earliest known change of a row at or above a position; {@code last} if none is known. */
   long from(long key, long horizon, long last) {
-    long[][] page = pages.isEmpty() ? null : pages.get(key >>> RowPage.KEY_BITS);
-    long[] places = page == null ? NO_PLACES : page[RowPage.slot(key)];
+    long[][] page = pages.isEmpty() ? null : pages.get(key >>> RowPages.KEY_BITS);
+    long[] places = page == null ? NO_PLACES : page[RowPages.slot(key)];
     int first = firstFrom(places, horizon);
     return first < places.length ? places[first] : last;
   }
 
   /** Notes a change of a row, and forgets those below the start of the log. */
   void add(long key, long position, long logStart) {
-    long[][] page = pages.computeIfAbsent(key >>> RowPage.KEY_BITS, (long number) -> emptyPage());
-    long[] old = page[RowPage.slot(key)];
+    long[][] page = pages.computeIfAbsent(key >>> RowPages.KEY_BITS, (long number) -> emptyPage());
+    long[] old = page[RowPages.slot(key)];
     int kept = firstFrom(old, logStart);
     int above = firstFrom(old, position);
     if (above < old.length && old[above] == position) {
@@ -39,7 +39,7 @@ final class Shortcuts {
     System.arraycopy(old, kept, places, 0, above - kept);
     places[above - kept] = position;
     System.arraycopy(old, above, places, above - kept + 1, old.length - above);
-    page[RowPage.slot(key)] = places;
+    page[RowPages.slot(key)] = places;
     highest = Math.max(highest, position);
   }
 
@@ -51,7 +51,7 @@ final class Shortcuts {
   }
 
   private static long[][] emptyPage() {
-    long[][] page = new long[RowPage.ROWS][];
+    long[][] page = new long[RowPages.ROWS][];
     Arrays.fill(page, NO_PLACES);
     return page;
   }

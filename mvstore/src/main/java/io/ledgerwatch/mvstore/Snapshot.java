@@ -13,9 +13,10 @@ import java.util.Arrays;
  */
 final class Snapshot {
   /** How many rows are in hand at once. */
-  private static final int BATCH = 4 * RowPage.ROWS;
+  private static final int BATCH = 4 * RowPages.ROWS;
 
   private final RowPages pages;
+  private final CurrentRows rows;
   private final ChangeLog[] logs;
   private final Shortcuts[] shortcuts;
 
@@ -23,7 +24,7 @@ final class Snapshot {
   private final long[] horizons = new long[ChangeLog.TABLES];
 
   private final long[] keys = new long[BATCH];
-  private final RowPage[] pageOf = new RowPage[BATCH];
+  private final int[] numbers = new int[BATCH];
 
   /** For each row in hand that has been written since: the earliest such change found so far. */
   private final long[] earliest = new long[BATCH];
@@ -42,6 +43,7 @@ final class Snapshot {
 
   Snapshot(RowPages pages, ChangeLog[] logs, Shortcuts[] shortcuts) {
     this.pages = pages;
+    rows = pages.rows();
     this.logs = logs;
     this.shortcuts = shortcuts;
   }
@@ -54,14 +56,17 @@ final class Snapshot {
     return this;
   }
 
-  Rows read(Longs wanted) {
-    Values values = RowPages.columnFor(wanted);
+  /** Adds to an empty column. */
+  Rows read(Longs wanted, Values values) {
     for (int from = 0; from < wanted.size(); from += BATCH) {
       int count = Math.min(BATCH, wanted.size() - from);
       System.arraycopy(wanted.array(), from, keys, 0, count);
-      pages.fetch(keys, 0, count, pageOf);
-      goBack(count);
-      addValues(values, count, Integer.MAX_VALUE);
+      pages.fetch(keys, 0, count, numbers);
+      if (goBack(count) == 0) {
+        rows.addTo(values, numbers, count);
+      } else {
+        addValues(values, count, Integer.MAX_VALUE);
+      }
     }
     return new Rows(version, wanted, values);
   }
@@ -74,7 +79,7 @@ final class Snapshot {
         && steps < Table.PAGE_STEPS
         && values.byteCount() < Table.PAGE_BYTES) {
       int count = 0;
-      while (key < range.to() && count + RowPage.ROWS <= BATCH) {
+      while (key < range.to() && count + RowPages.ROWS <= BATCH) {
         KeyRange run = pages.firstRun(key, range.to());
         count = take(run, count);
         key = run.to();
@@ -92,14 +97,16 @@ final class Snapshot {
   /** Takes in hand a run of keys within one page, and returns how many rows are in hand. */
   private int take(KeyRange run, int count) {
     int end = count + (int) (run.to() - run.from());
-    Arrays.fill(pageOf, count, end, pages.reading(run.from()));
+    int first = pages.reading(run.from());
     for (int row = count; row < end; row++) {
       keys[row] = run.from() + row - count;
+ numbers[row] = first + row - count;
     }
     return end;
   }
 
-  private void goBack(int count) {
+  /** Finds the changes that the rows in hand must go back to, and returns how many they are. */
+  private int goBack(int count) {
     int later = findChanged(count);
     for (int i = 0; i < later; i++) {
       int row = changed[i];
@@ -109,7 +116,7 @@ final class Snapshot {
       }
       walkers[i] = row;
       candidates[i] =
-          shortcuts[table].from(keys[row], horizons[table], pageOf[row].lastChange(keys[row]));
+          shortcuts[table].from(keys[row], horizons[table], rows.lastChange(numbers[row]));
     }
     for (int depth = 0, walking = later; walking > 0; depth++) {
       if (depth > 0 && depth % Shortcuts.SPACING == 0) {
@@ -119,14 +126,15 @@ final class Snapshot {
       walking = stepBack(walking);
     }
     touchBefore(later);
-  }
+ return later;
+ }
 
   private int findChanged(int count) {
     int later = 0;
     for (int row = 0; row < count; row++) {
       earliest[row] = ChangeLog.NONE;
       changed[later] = row;
-      later += (int) ((version - pageOf[row].writtenAt(keys[row])) >>> 63);
+      later += (int) ((version - rows.writtenAt(numbers[row])) >>> 63);
     }
     return later;
   }
@@ -170,7 +178,7 @@ final class Snapshot {
     for (; row < count && values.byteCount() < mostBytes; row++) {
       long position = earliest[row];
       if (position == ChangeLog.NONE) {
-        pageOf[row].addTo(values, keys[row]);
+        rows.addTo(values, numbers[row]);
       } else {
         logs[ChangeLog.tableOfPosition(position)].addBefore(position, values);
       }

@@ -31,7 +31,7 @@ public final class Table {
       IntStream.range(0, ChangeLog.TABLES).mapToObj(ChangeLog::new).toArray(ChangeLog[]::new);
   private final Shortcuts[] shortcuts =
       Stream.generate(Shortcuts::new).limit(ChangeLog.TABLES).toArray(Shortcuts[]::new);
-  private final RowPage[] fetched = new RowPage[PREFETCHED_ROWS];
+  private final int[] fetched = new int[PREFETCHED_ROWS];
   private final int[] chosen = new int[ChangeBlock.ROWS];
   private final Changes oneWrite = new Changes(1);
   private RowPages pages = new RowPages();
@@ -90,7 +90,7 @@ public final class Table {
 
   /** About what the current rows take of the heap. */
   public long rowBytes() {
-    return pages.bytes();
+    return pages.rows().bytes();
   }
 
   /** Writes entry {@code i} of a column to a row; an absent entry deletes it. */
@@ -119,9 +119,9 @@ public final class Table {
     for (int next = from, end; next < keys.size(); next = end) {
       end = Math.min(keys.size(), next + Math.min(PREFETCHED_ROWS, log.room()));
       pages.fetchForWriting(keys.array(), next, end, fetched);
-      log.append(versions, keys, values, next, end, fetched);
-    }
-    written = Math.max(written, versions.get(keys.size() - 1));
+      log.append(versions, keys, values, next, end, pages.rows(), fetched);
+ }
+ written = Math.max(written, versions.get(keys.size() - 1));
   }
 
   /** Gives a value to every key of the range that has no row, at the cost of one log record. */
@@ -135,19 +135,20 @@ public final class Table {
   private void fill(ChangeLog log, long version, KeyRange range, byte[] value) {
     Values column = new Values(1);
     column.add(value);
+ CurrentRows rows = pages.rows();
     // A deleted row has a chain to keep, so it needs a record of its own.
     for (long key = range.from(); key < range.to(); key++) {
-      RowPage page = pages.writing(key);
-      if (!page.has(key) && page.lastChange(key) >= log.start()) {
+      int row = pages.writing(key);
+ if (!rows.has(row) && rows.lastChange(row) >= log.start()) {
         put(version, key, column, 0);
       }
     }
     long position = log.appendFill(version, range, value);
     for (long key = range.from(); key < range.to(); key++) {
-      RowPage page = pages.writing(key);
-      if (!page.has(key)) {
-        page.stamp(key, version, position);
-        page.set(key, column, 0);
+      int row = pages.writing(key);
+ if (!rows.has(row)) {
+ rows.stamp(row, version, position);
+ rows.set(row, column, 0);
       }
     }
   }
@@ -163,7 +164,7 @@ public final class Table {
 
   /** Sets the stored value of a row with no change in the log, as a restore or a bad disk does. */
   public void overwrite(long key, Values values, int i) {
-    pages.writing(key).set(key, values, i);
+    pages.rows().set(pages.writing(key), values, i);
   }
 
   /** Empties the table, so that the rows of this version can be restored into it. */
@@ -191,7 +192,7 @@ public final class Table {
 
   void restore(long key, Values values, int i, long writtenAt) {
     overwrite(key, values, i);
-    pages.writing(key).stamp(key, writtenAt, ChangeLog.NONE);
+    pages.rows().stamp(pages.writing(key), writtenAt, ChangeLog.NONE);
   }
 
   /** Gives up the versions below this one, or below the newest if that is lower. */
@@ -208,27 +209,36 @@ public final class Table {
     Longs versions = new Longs(keys.size());
     for (int i = 0; i < keys.size(); i++) {
       long key = keys.get(i);
-      versions.add(Math.min(limit, pages.reading(key).writtenAt(key)));
+      versions.add(Math.min(limit, pages.rows().writtenAt(pages.reading(key))));
     }
     return versions;
   }
 
   /** Adds the newest row of each key to one column, and the version that wrote it to another. */
   public void readLatest(Longs keys, Values values, Longs writtenAt) {
-    for (int from = 0; from < keys.size(); from += PREFETCHED_ROWS) {
+ CurrentRows rows = pages.rows();
+ for (int from = 0; from < keys.size(); from += PREFETCHED_ROWS) {
       int to = Math.min(keys.size(), from + PREFETCHED_ROWS);
       pages.fetch(keys.array(), from, to, fetched);
-      for (int i = from; i < to; i++) {
-        fetched[i - from].addTo(values, keys.get(i));
-        writtenAt.add(fetched[i - from].writtenAt(keys.get(i)));
+      rows.addTo(values, fetched, to - from);
+      int first = writtenAt.extend(to - from);
+      long[] versions = writtenAt.array();
+      for (int i = 0; i < to - from; i++) {
+        versions[first + i] = rows.writtenAt(fetched[i]);
       }
     }
   }
 
   /** One row for each key, absent if there was none at that version. */
   public Rows read(long version, Longs keys) {
+    return read(version, keys, new Values(keys.size()));
+  }
+
+  /** The same, in a column that the caller has at hand. */
+  Rows read(long version, Longs keys, Values values) {
     checkRead(version, version);
-    return snapshot.at(version).read(keys);
+    values.clear();
+    return snapshot.at(version).read(keys, values);
   }
 
   /** The first page of the rows that a range had at a version. */

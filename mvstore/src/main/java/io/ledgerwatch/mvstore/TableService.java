@@ -237,7 +237,7 @@ final class TableService {
   }
 
   private Out read(long position, In request) {
-    Rows shown = owner.show(table.read(readable(position), keysIn(request)));
+    Rows shown = owner.show(table.read(readable(position), keysIn(request), values));
     Out out = reply(Columns.room(shown.values())).unsigned(position);
     Columns.write(out, shown.values());
     return out;
