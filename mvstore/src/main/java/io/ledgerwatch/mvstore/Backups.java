@@ -61,11 +61,11 @@ public final class Backups {
     for (KeyRange run = pages.firstRun(offset, end);
         run.from() < end;
         run = pages.firstRun(run.to(), end)) {
-      
+
       Values values = new Values(RowPages.ROWS);
       for (long key = run.from(); key < run.to(); key++) {
         if (pages.rows().has(pages.reading(key))) {
- pages.rows().addTo(values, pages.reading(key));
+          pages.rows().addTo(values, pages.reading(key));
           visitor.visit(key - offset, values, values.size() - 1);
         }
       }

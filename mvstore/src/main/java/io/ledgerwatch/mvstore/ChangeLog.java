@@ -109,8 +109,15 @@ final class ChangeLog {
    *
    * @param found the row of each of them, from index 0 on
    */
-  void append(Longs versions, Longs written, Values values, int from, int to, CurrentRows rows, int[] found) {
- check(versions.array(), written.array(), from, to);
+  void append(
+      Longs versions,
+      Longs written,
+      Values values,
+      int from,
+      int to,
+      CurrentRows rows,
+      int[] found) {
+    check(versions.array(), written.array(), from, to);
     opened.versions().addAll(versions, from, to);
     opened.keys().addAll(written, from, to);
     opened.after().addAll(values, from, to);

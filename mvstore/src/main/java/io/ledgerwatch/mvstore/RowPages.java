@@ -7,9 +7,9 @@ import java.util.TreeSet;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * Gives each key the number of its row among the {@link CurrentRows}. A page is 256 consecutive keys,
- * with consecutive rows. The pages of the lowest billion keys are found in an array, the rest by
- * hash. Keys without a page share one that stays empty.
+ * Gives each key the number of its row among the {@link CurrentRows}. A page is 256 consecutive
+ * keys, with consecutive rows. The pages of the lowest billion keys are found in an array, the rest
+ * by hash. Keys without a page share one that stays empty.
  */
 final class RowPages {
   static final int KEY_BITS = 8;

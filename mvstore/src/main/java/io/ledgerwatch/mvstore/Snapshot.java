@@ -100,7 +100,7 @@ final class Snapshot {
     int first = pages.reading(run.from());
     for (int row = count; row < end; row++) {
       keys[row] = run.from() + row - count;
- numbers[row] = first + row - count;
+      numbers[row] = first + row - count;
     }
     return end;
   }
@@ -126,8 +126,8 @@ final class Snapshot {
       walking = stepBack(walking);
     }
     touchBefore(later);
- return later;
- }
+    return later;
+  }
 
   private int findChanged(int count) {
     int later = 0;

@@ -120,8 +120,8 @@ public final class Table {
       end = Math.min(keys.size(), next + Math.min(PREFETCHED_ROWS, log.room()));
       pages.fetchForWriting(keys.array(), next, end, fetched);
       log.append(versions, keys, values, next, end, pages.rows(), fetched);
- }
- written = Math.max(written, versions.get(keys.size() - 1));
+    }
+    written = Math.max(written, versions.get(keys.size() - 1));
   }
 
   /** Gives a value to every key of the range that has no row, at the cost of one log record. */
@@ -135,20 +135,20 @@ public final class Table {
   private void fill(ChangeLog log, long version, KeyRange range, byte[] value) {
     Values column = new Values(1);
     column.add(value);
- CurrentRows rows = pages.rows();
+    CurrentRows rows = pages.rows();
     // A deleted row has a chain to keep, so it needs a record of its own.
     for (long key = range.from(); key < range.to(); key++) {
       int row = pages.writing(key);
- if (!rows.has(row) && rows.lastChange(row) >= log.start()) {
+      if (!rows.has(row) && rows.lastChange(row) >= log.start()) {
         put(version, key, column, 0);
       }
     }
     long position = log.appendFill(version, range, value);
     for (long key = range.from(); key < range.to(); key++) {
       int row = pages.writing(key);
- if (!rows.has(row)) {
- rows.stamp(row, version, position);
- rows.set(row, column, 0);
+      if (!rows.has(row)) {
+        rows.stamp(row, version, position);
+        rows.set(row, column, 0);
       }
     }
   }
@@ -216,8 +216,8 @@ public final class Table {
 
   /** Adds the newest row of each key to one column, and the version that wrote it to another. */
   public void readLatest(Longs keys, Values values, Longs writtenAt) {
- CurrentRows rows = pages.rows();
- for (int from = 0; from < keys.size(); from += PREFETCHED_ROWS) {
+    CurrentRows rows = pages.rows();
+    for (int from = 0; from < keys.size(); from += PREFETCHED_ROWS) {
       int to = Math.min(keys.size(), from + PREFETCHED_ROWS);
       pages.fetch(keys.array(), from, to, fetched);
       rows.addTo(values, fetched, to - from);

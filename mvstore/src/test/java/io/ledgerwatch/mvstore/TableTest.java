@@ -152,6 +152,47 @@ class TableTest {
   }
 
   @Test
+  void equalHistoriesGiveEqualPagesWhereverTheirBlocksBegin() {
+    Table shifted = new Table();
+    for (long version = 1; version <= 90_000; version++) {
+      if (version == 701) {
+        shifted.reset(700);
+      }
+      put(version, version % 3000, "" + version);
+      shifted.put(version, version % 3000, column("" + version), 0);
+    }
+    table.advance(90_000);
+    shifted.advance(90_000);
+
+    for (KeyRange range : List.of(KeyRange.table(Keys.ACCOUNTS), new KeyRange(100, 2500))) {
+      ChangesPage.Mark from = new ChangesPage.Mark(5000);
+      EncodedChanges page = new EncodedChanges();
+      assertThat(table.changes(range, from, 90_000, page))
+          .isEqualTo(shifted.changes(range, from, 90_000, new EncodedChanges()));
+      assertThat(page.size()).isEqualTo(Table.PAGE_ROWS);
+      check(range, 5000, 89_000);
+    }
+  }
+
+  @Test
+  void theHistoryOfATransferTakesUnderEightyBytes() {
+    Random random = new Random(1);
+    for (long version = 1; version <= 100_000; version++) {
+      long from = random.nextInt(2_000_000);
+      long to = random.nextInt(2_000_000);
+      table.put(version, from, column("" + random.nextInt(200)), 0);
+      table.put(version, to, column("" + random.nextInt(200)), 0);
+      table.put(
+          version,
+          Keys.of(Keys.RECEIPTS, version % 1024),
+          column(version + " " + from + " " + to + " 5"),
+          0);
+    }
+
+    assertThat(table.historyBytes()).isLessThan(80 * 100_000);
+  }
+
+  @Test
   void largeValuesMakeShortPages() {
     for (long key = 0; key < 8; key++) {
       put(key + 1, key, "x".repeat(600_000));

@@ -1,5 +1,6 @@
 package io.ledgerwatch.refstore;
 
+import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.kit.Options;
 import java.time.Instant;
 import java.util.Map;
@@ -13,13 +14,15 @@ import java.util.Map;
  * @param ownPositions whether each copy has its own positions, and replies carry none
  * @param oldReads whether a copy can be read at an old position
  * @param freshReads whether a read for writing shows all that was acknowledged before it
+ * @param relative whether a write to an account stands for its difference
  */
 public record Mode(
     boolean sharedVersions,
     boolean timestamps,
     boolean ownPositions,
     boolean oldReads,
-    boolean freshReads) {
+    boolean freshReads,
+    boolean relative) {
   public static final Mode PLAIN = of(Map.of());
 
   private static final int MOST_SHARING = 16;
@@ -39,7 +42,14 @@ public record Mode(
         options.flag("timestamps"),
         options.flag("own_positions"),
         options.choice("old_reads", "true", "false").equals("true"),
-        options.flag("fresh_reads"));
+        options.flag("fresh_reads"),
+        false);
+  }
+
+  /** The same, with transfers in this style. */
+  public Mode in(Style style) {
+    return new Mode(
+        sharedVersions, timestamps, ownPositions, oldReads, freshReads, style == Style.RELATIVE);
   }
 
   /** How many versions of the commit log make one position. Every entry ends on a multiple. */

@@ -126,6 +126,11 @@ public final class RefStore implements Store {
   }
 
   @Override
+  public boolean addsDifferences() {
+    return layout.mode().relative();
+  }
+
+  @Override
   public Optional<RowHistory> history() {
     return layout.rowHistory() ? Optional.of(tables) : Optional.empty();
   }

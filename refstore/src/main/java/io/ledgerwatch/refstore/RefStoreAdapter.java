@@ -2,14 +2,17 @@ package io.ledgerwatch.refstore;
 
 import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
 import io.ledgerwatch.hosted.HostedAdapter;
 import io.ledgerwatch.hosted.HostedStore;
 import io.ledgerwatch.hosted.Switch;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The reference store as {@code store.kind = "reference"}. */
@@ -25,6 +28,11 @@ public final class RefStoreAdapter implements HostedAdapter {
   }
 
   @Override
+  public Set<Style> styles() {
+    return EnumSet.of(Style.CONDITIONAL, Style.RELATIVE);
+  }
+
+  @Override
   public void validate(StoreSettings settings, Needs needs) {
     Mode.of(settings.options());
     if (!settings.settings().isEmpty()) {
@@ -34,6 +42,11 @@ public final class RefStoreAdapter implements HostedAdapter {
 
   @Override
   public HostedStore layOut(StoreSettings settings, Size size) {
+    if (settings.style() == Style.RELATIVE && size.commitGroups() > 1) {
+      throw new IllegalArgumentException(
+          "load.style = \"relative\" needs store.commit_groups = 1, as the leader that adds the"
+              + " differences must see every balance");
+    }
     return new HostedRefStore(
         RefStoreLayout.of(
                 size.shards(),
@@ -43,7 +56,7 @@ public final class RefStoreAdapter implements HostedAdapter {
                 size.history(),
                 size.historyBudgetBytes(),
                 size.seed())
-            .in(Mode.of(settings.options()))
+            .in(Mode.of(settings.options()).in(settings.style()))
             .withCommitGroups(size.commitGroups()));
   }
 

@@ -3,7 +3,6 @@ package io.ledgerwatch.refstore.commit;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.refstore.Bug;
-import io.ledgerwatch.refstore.feed.CommitEntry;
 import io.ledgerwatch.refstore.feed.Numbers;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -79,6 +78,17 @@ final class CommitBugs {
       }
     }
     return told;
+  }
+
+  /**
+   * Whether {@code lost-update} is armed, and would commit this conflicting transaction as it is.
+   */
+  boolean wouldLoseAnUpdate(Attempt attempt, Draft draft) {
+    return watching()
+        && switches.orders().stream().anyMatch(order -> order.bug() == Bug.LOST_UPDATE)
+        && attempt.leg(-1) >= 0
+        && applies(Bug.LOST_UPDATE, attempt)
+        && losesAnUpdate(attempt, draft);
   }
 
   private long decide(Attempt attempt, Draft draft) {

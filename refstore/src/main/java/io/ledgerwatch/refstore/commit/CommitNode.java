@@ -180,7 +180,8 @@ public final class CommitNode implements AutoCloseable {
         new Resolver(
             term, state, recent, layout.mode(), Clock.systemUTC(), ShardSplitter.in(layout));
     Sequencer sequencer =
-        new Sequencer(loop, server, resolver, encoders, planted, layout, new CommitClient(layout, network));
+        new Sequencer(
+            loop, server, resolver, encoders, planted, layout, new CommitClient(layout, network));
     if (layout.mode().timestamps()) {
       sequencer.followClock();
     }

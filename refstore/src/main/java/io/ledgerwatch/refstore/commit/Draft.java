@@ -20,7 +20,9 @@ final class Draft {
   private final Longs ends;
   private final Longs keys;
 
-  /** For each write, the number of its value's column in the high half, and its index in the low. */
+  /**
+   * For each write, the number of its value's column in the high half, and its index in the low.
+   */
   private final Longs places;
 
   /** The first has the values that no client sent as they are. */

@@ -62,7 +62,8 @@ final class LostReplies {
         }
       }
     }
-    return new Request(request.surveyed(), request.bytes(), losses, request.barrier(), request.reply());
+    return new Request(
+        request.surveyed(), request.bytes(), losses, request.barrier(), request.reply());
   }
 
   private boolean begin(Switches switches, long now) {

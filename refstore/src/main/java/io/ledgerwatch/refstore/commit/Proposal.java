@@ -1,11 +1,11 @@
 package io.ledgerwatch.refstore.commit;
 
-import io.ledgerwatch.refstore.feed.ShardSplitter;
-import io.ledgerwatch.refstore.feed.CommitEntry;
 import io.ledgerwatch.hosted.Strike;
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Planted;
 import io.ledgerwatch.refstore.feed.Chunk;
+import io.ledgerwatch.refstore.feed.CommitEntry;
+import io.ledgerwatch.refstore.feed.ShardSplitter;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.util.ArrayList;

@@ -27,7 +27,9 @@ record Request(
     this(new Surveyed(batch), bytes, losses, false, reply);
   }
 
-  /** A transaction with no writes. Once it commits, it is above all that was acknowledged before. */
+  /**
+   * A transaction with no writes. Once it commits, it is above all that was acknowledged before.
+   */
   static Request barrier(CompletableFuture<Out> reply) {
     Transactions empty = new Transactions(0);
     empty.end();

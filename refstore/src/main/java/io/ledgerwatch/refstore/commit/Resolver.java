@@ -2,15 +2,12 @@ package io.ledgerwatch.refstore.commit;
 
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Commits.Status;
-import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.api.Values;
 import io.ledgerwatch.mvstore.Numbering;
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Bug;
 import io.ledgerwatch.refstore.Mode;
 import io.ledgerwatch.refstore.RefStoreLayout;
-import io.ledgerwatch.refstore.feed.Chunk;
 import io.ledgerwatch.refstore.feed.CommitEntry;
 import io.ledgerwatch.refstore.feed.ShardSplitter;
 import io.ledgerwatch.refstore.feed.Turns;
@@ -18,6 +15,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks transactions for conflicts and gives them versions, for one leader in one term. It assumes
@@ -28,12 +26,12 @@ final class Resolver {
 
   private final long term;
   private final RecentWrites recent;
+  private final @Nullable Differences differences;
   private final Mode mode;
   private final ShardSplitter shards;
   private final InstantSource clock;
   private final Switches switches = new Switches(this::reported);
   private final CommitBugs bugs = new CommitBugs(switches);
-  
 
   /** What the log will be once all proposals so far have committed. */
   private LogState state;
@@ -73,6 +71,7 @@ final class Resolver {
     this.recent = recent;
     this.state = state;
     this.mode = mode;
+    differences = mode.relative() ? new Differences(recent) : null;
     this.clock = clock;
     recent.forgetThrough(base());
     state.armed().forEach(order -> arm(order.arming(), order.struck()));
@@ -225,14 +224,16 @@ final class Resolver {
         continue;
       }
       boolean conflict = conflicts(batch, t, draft);
+      Transactions rebased = conflict ? rebase(batch, t, draft) : null;
+      conflict &= rebased == null;
       if (apart && !conflict && draft.overlapsPosition(batch, t, mode.step())) {
         draft.endPosition(mode.step());
       }
       boolean heard = !request.loses(t, LostReplies.Loss.REPLY) && (conflict || !untold);
       long told =
-          bugs.watching()
-              ? bugs.commit(new Attempt(batch, t, conflict, heard), draft)
-              : conflict ? 0 : draft.add(batch, t);
+          rebased == null
+              ? commit(batch, t, conflict, heard, draft)
+              : commit(rebased, 0, false, heard, draft);
       if (heard && told == 0) {
         answer.set(t, Status.REFUSED, 0);
       } else if (heard) {
@@ -240,6 +241,29 @@ final class Resolver {
       }
     }
     return answer;
+  }
+
+  /** What a transaction with a conflict becomes in the relative style; null if it stays one. */
+  private @Nullable Transactions rebase(Transactions batch, int transaction, Draft draft) {
+    if (differences == null) {
+      return null;
+    }
+    Attempt attempt = new Attempt(batch, transaction, true, true);
+    return bugs.wouldLoseAnUpdate(attempt, draft) ? null : differences.rebase(attempt, draft);
+  }
+
+  /** Returns the version that the client is told, or 0. */
+  private long commit(
+      Transactions batch, int transaction, boolean conflict, boolean heard, Draft draft) {
+    int firstNew = draft.size();
+    long told =
+        bugs.watching()
+            ? bugs.commit(new Attempt(batch, transaction, conflict, heard), draft)
+            : conflict ? 0 : draft.add(batch, transaction);
+    if (differences != null) {
+      differences.note(draft, firstNew);
+    }
+    return told;
   }
 
   private boolean withholdsReplies() {

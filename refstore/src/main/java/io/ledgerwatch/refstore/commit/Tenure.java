@@ -1,8 +1,5 @@
 package io.ledgerwatch.refstore.commit;
 
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.protocol.Message;
-import java.util.concurrent.CompletableFuture;
 import io.ledgerwatch.refstore.raft.RatisServer;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.Loop;
@@ -11,7 +8,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
 /**
  * The work of a group's leader in one term: it gathers the requests that arrive while earlier

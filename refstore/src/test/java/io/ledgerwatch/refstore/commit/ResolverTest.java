@@ -7,6 +7,7 @@ import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Commits.Status;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.refstore.Arming;
 import io.ledgerwatch.refstore.Bug;
@@ -87,6 +88,89 @@ class ResolverTest {
     }
     assertThat(conflicts).isGreaterThan(100);
     assertThat(state.version()).isGreaterThan(1000);
+  }
+
+  /** With a record that forgets within a batch, and with one that never does. */
+  @ParameterizedTest
+  @CsvSource({"1,false", "12,true"})
+  void theRelativeStyleAddsEachDifferenceToTheBalanceAndNeverOverdraws(int bits, boolean exact) {
+    resolver = relativeResolver(bits);
+    SplittableRandom random = new SplittableRandom(bits);
+    int[] balances = {10, 10, 10, 10, 10, 10};
+    int committed = 0;
+    for (int round = 0; round < 200; round++) {
+      int[] read = balances.clone();
+      long stamp = state.version();
+      for (int t = 0; t < 8; t++) {
+        int from = random.nextInt(6);
+        int to = (from + 1 + random.nextInt(5)) % 6;
+        if (read[from] >= 3) {
+          Transactions batch = new Transactions(2);
+          Rows.write(batch, from, stamp, "" + read[from], "" + (read[from] - 3));
+          Rows.write(batch, to, stamp, "" + read[to], "" + (read[to] + 3));
+          batch.end();
+          Commits answer = commit(batch);
+          if (exact || balances[from] < 3) {
+            assertThat(answer.status(0).isCommitted()).isEqualTo(balances[from] >= 3);
+          }
+          if (answer.status(0).isCommitted()) {
+            committed++;
+            balances[from] -= 3;
+            balances[to] += 3;
+            assertThat(log.get(answer.version(0)))
+                .isEqualTo("%d=%d %d=%d", from, balances[from], to, balances[to]);
+          }
+        }
+      }
+    }
+    assertThat(committed).isGreaterThan(500);
+  }
+
+  @Test
+  void theRelativeStyleRefusesAChangedReceiptAndWhatAnEarlierLeaderWrote() {
+    resolver = relativeResolver(10);
+    commit(transfer(0, 1, 10, 2, 10));
+    assertThat(commit(transfer(0, 1, 10, 2, 10)).status(0)).isEqualTo(Status.REFUSED);
+    commit(stale(1));
+    assertThat(commit(stale(1)).status(0)).isEqualTo(Status.COMMITTED);
+
+    resolver = relativeResolver(10);
+
+    assertThat(commit(stale(1)).status(0)).isEqualTo(Status.REFUSED);
+  }
+
+  @Test
+  void aLostUpdateStrikesInTheRelativeStyleToo() {
+    resolver = relativeResolver(10);
+    arm(Bug.LOST_UPDATE);
+    for (int i = 0; i < 3; i++) {
+      commit(stale(1));
+    }
+
+    assertThat(log.tailMap(2L).values()).containsExactly("1=7 51=13", "1=7 51=13", "1=4 51=16");
+    assertThat(hits).map(Proposal.Hit::version).containsExactly(3L);
+  }
+
+  @Test
+  void aRecordOfWritesThatSpansTooManyVersionsStillMissesNone() {
+    RecentWrites recent = new RecentWrites(4);
+    recent.add(1, 5);
+    recent.add(2, 1L << 50);
+    recent.add(3, (1L << 50) + 7);
+
+    assertThat(recent.lastWrittenBy(1)).isGreaterThanOrEqualTo(5);
+    assertThat(recent.lastWrittenBy(2)).isEqualTo(1L << 50);
+    assertThat(recent.lastWrittenBy(3)).isEqualTo((1L << 50) + 7);
+  }
+
+  private Resolver relativeResolver(int bucketBits) {
+    return new Resolver(
+        1,
+        state,
+        new RecentWrites(bucketBits),
+        Mode.PLAIN.in(Style.RELATIVE),
+        Clock.systemUTC(),
+        ShardSplitter.ofOneShard());
   }
 
   @Test
