@@ -1,5 +1,11 @@
 package io.ledgerwatch.cli.command;
 
+import io.ledgerwatch.cli.node.RunFolder;
+
+import io.ledgerwatch.cli.fault.HostProbe;
+
+import java.util.List;
+
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.cli.doctor.Doctor;
 import io.ledgerwatch.cli.doctor.Signal;
@@ -59,13 +65,22 @@ public final class DoctorCommand implements Callable<Integer> {
       boolean keepLogs = false;
       try {
         boolean healthy = examine(plan, dir, signal);
+        List<HostProbe> hosts = HostProbe.ofEachMember(plan, new RunFolder(dir));
+        for (HostProbe host : hosts) {
+          Doctor.Status status = host.isUsable() ? Doctor.Status.OK : Doctor.Status.FAILED;
+          host.summary().forEach(line -> print(new Doctor.Result("host", status, line)));
+        }
         keepLogs = !healthy;
         System.out.println(
             healthy
                 ? "The contract holds."
                 : "The contract is broken, so a run's verdict could not be trusted. Logs: "
                     + dir.resolve("logs"));
-        return healthy ? 0 : 1;
+        boolean reached = hosts.stream().allMatch(HostProbe::isUsable);
+        if (!reached) {
+          System.out.println("The built-in faults do not reach every member.");
+        }
+        return healthy && reached ? 0 : 1;
       } catch (CancellationException stopped) {
         System.out.println("Interrupted. What was written has been removed.");
         return Signal.STATUS;

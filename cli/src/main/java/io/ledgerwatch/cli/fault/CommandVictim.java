@@ -42,7 +42,7 @@ final class CommandVictim implements Victim {
     commands.run(
         Effect.BACKUP,
         target,
-        variables(restore),
+        commands.variables(restore, target),
         restore.effect().timeout(),
         commands::requireGoingOn);
   }
@@ -57,13 +57,12 @@ final class CommandVictim implements Victim {
           FaultRecord deed = episode.deed(target.node(), commands.nowMillis());
           commands.owe(effect.undoCommand(), target);
           book.intend(commands.has(effect.undoCommand()) ? deed.with(FaultRecord.Undo.OWED) : deed);
-          applied.put(effect.command(), effect);
-        };
+          applied.put(effect.command(), effect); commands.hold(effect.undoCommand(), target); };
     if (holding.contains(effect.command())) {
       writeDown.run();
       return Optional.of("another fault held it so already, and no command was run");
     }
-    commands.run(effect.command(), target, variables(episode), effect.timeout(), writeDown);
+    commands.run(effect.command(), target, commands.variables(episode, target), effect.timeout(), writeDown);
     if (List.of(Action.KILL, Action.PAUSE, Action.PARTITION, Action.ISOLATE)
         .contains(effect.action())) {
       holding.add(effect.command());
@@ -71,7 +70,12 @@ final class CommandVictim implements Victim {
     if (effect.action().kills()) {
       endPause();
     }
-    return Optional.of(AppliedFault.ONLY_RAN);
+    return Optional.of(commands.confirms(effect.command()) ? "" : AppliedFault.ONLY_RAN);
+  }
+
+  @Override
+  public void takeUp(Episode episode) {
+    commands.hold(episode.effect().undoCommand(), target);
   }
 
   /** It answers, so something else has ended its kill or pause, as a supervisor does. */
@@ -149,11 +153,6 @@ final class CommandVictim implements Victim {
     }
   }
 
-  private static Map<String, String> variables(Episode episode) {
-    return Map.of(
-        "LEDGERWATCH_FAULT", Integer.toString(episode.number()),
-        "LEDGERWATCH_MILLIS", Long.toString(episode.effect().amount().toMillis()));
-  }
 
   private List<FaultRecord> owed() {
     return book.known().inForce().stream()

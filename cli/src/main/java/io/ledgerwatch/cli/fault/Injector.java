@@ -545,7 +545,7 @@ public final class Injector implements AutoCloseable {
         NetworkFault.format(
             inForce.stream()
                 .filter(episode -> episode.effect().onNetwork())
-                .map(episode -> NetworkFault.of(episode.effect(), episode.nodes(), topology))
+                .flatMap(episode -> NetworkFault.of(episode.effect(), episode.nodes(), topology))
                 .toList());
     if (!latest.equals(cuts)) {
       try {

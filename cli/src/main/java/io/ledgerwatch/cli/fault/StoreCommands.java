@@ -1,5 +1,7 @@
 package io.ledgerwatch.cli.fault;
 
+import java.util.Objects;
+
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.Wiring;
 import io.ledgerwatch.cli.plan.Action;
@@ -28,7 +30,11 @@ import java.util.function.Supplier;
 
 /** Runs the plan's {@code [store.commands]}, for all nodes. */
 final class StoreCommands {
+  /** The endpoints from which an isolation cuts the member off. */
+  static final String PEERS = "LEDGERWATCH_PEERS";
+
   private final Plan plan;
+  private final Optional<Leases> leases;
   private final Map<String, String> scripts;
   private final RunFolder folder;
   private final FaultRecordBook book;
@@ -54,21 +60,53 @@ final class StoreCommands {
     this.scripts = scripts;
     this.folder = folder;
     this.book = book;
-    note = OwingRuns.of(folder, plan);
+    note = OwingRuns.of(folder, plan); leases = plan.store().via().map(Leases::new);
   }
 
   /** By name, the members of a user's own cluster. */
   Map<String, CommandVictim> members() {
     Map<String, CommandVictim> members = new LinkedHashMap<>();
-    // Once the run has connected, it knows the servers behind routers too.
-    boolean connected = !plan.store().endpoints().isEmpty() && Files.exists(folder.wiring());
-    for (Servers.Server server :
-        Servers.of(connected ? Wiring.read(folder).settings() : plan.store().settings()).all()) {
+    for (Servers.Server server : servers().all()) {
       String name = server.node().name();
       Target target = new Target(name, server.arguments(), Map::of, folder.log(name));
       members.put(name, new CommandVictim(this, book, target));
     }
     return members;
+  }
+
+  /** Once the run has connected, it knows the servers behind routers too. */
+  private Servers servers() {
+    boolean connected = !plan.store().endpoints().isEmpty() && Files.exists(folder.wiring());
+    return Servers.of(connected ? Wiring.read(folder).settings() : plan.store().settings());
+  }
+
+  /** What the command that applies a fault is told of it. */
+  Map<String, String> variables(Episode episode, Target target) {
+    Effect effect = episode.effect();
+    Map<String, String> variables = new HashMap<>();
+    variables.put("LEDGERWATCH_FAULT", Integer.toString(episode.number()));
+    variables.put("LEDGERWATCH_MILLIS", Long.toString(effect.amount().toMillis()));
+    variables.put("LEDGERWATCH_FILE", Objects.requireNonNullElse(effect.file(), ""));
+    if (effect.action() == Action.ISOLATE) {
+      Servers servers = servers();
+      Servers.Server member = servers.named(target.node());
+      List<String> peers =
+          effect.isPartial()
+              ? effect.cutsOff(member, servers.in(member.node().group())).stream().map(Servers.Server::endpoint).toList()
+              : servers.othersThan(member);
+      variables.put(PEERS, String.join(" ", peers));
+    }
+    return variables;
+  }
+
+  /** Whether this command fails unless it has seen its own effect. */
+  boolean confirms(String name) {
+    return plan.store().isBuiltIn(name);
+  }
+
+  /** Keeps the member's host from ending a fault by itself, until this command has ended it. */
+  void hold(String undo, Target target) {
+    leases.filter(any -> plan.store().isBuiltIn(undo) && !stopping).ifPresent(all -> all.hold(undo, target, variables(target)));
   }
 
   /** A node that the run started. */
@@ -102,7 +140,7 @@ final class StoreCommands {
   }
 
   void paid(String undo, Target target) {
-    note.paid(target.node(), undo);
+    leases.ifPresent(all -> all.release(undo, target.node())); note.paid(target.node(), undo);
   }
 
   /** The time since load first started, as the schedule last had it. */
@@ -116,7 +154,7 @@ final class StoreCommands {
 
   /** From now on faults are only ended. */
   void stop() {
-    stopping = true;
+    stopping = true; leases.ifPresent(Leases::releaseAll);
   }
 
   void requireGoingOn() {

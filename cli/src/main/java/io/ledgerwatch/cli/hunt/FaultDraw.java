@@ -1,5 +1,9 @@
 package io.ledgerwatch.cli.hunt;
 
+import io.ledgerwatch.cli.plan.Via;
+
+import java.util.stream.Stream;
+
 import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.cli.hunt.Moves.Move;
 import io.ledgerwatch.cli.hunt.Moves.Step;
@@ -69,7 +73,7 @@ final class FaultDraw {
       wanted.addAll(Moves.ON_SHARDS);
       wanted.addAll(Moves.OF_CHUNKS);
     }
-    base.campaign().actions().stream().map(Moves::own).forEach(wanted::add);
+    Stream.concat(Stream.of(Via.PACKET_LOSS).filter(base.store()::isBuiltIn), base.campaign().actions().stream()).distinct().map(Moves::own).forEach(wanted::add);
     for (Move move : wanted) {
       try {
         check(move);

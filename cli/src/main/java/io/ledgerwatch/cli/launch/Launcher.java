@@ -1,5 +1,7 @@
 package io.ledgerwatch.cli.launch;
 
+import io.ledgerwatch.cli.fault.HostProbe;
+
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
@@ -288,6 +290,9 @@ public final class Launcher {
     boolean own = !plan.store().endpoints().isEmpty();
     Optional<Reason> unwell = own ? awaitReady(deployment, interrupt) : Optional.empty();
     if (unwell.isEmpty()) {
+      if (deployment.site().first() && !deployment.rejoined()) {
+        HostProbe.check(plan, deployment.folder());
+      }
       deployment.connect();
       unwell = plan.store().throwaway() ? awaitReady(deployment, interrupt) : unwell;
     }

@@ -22,7 +22,9 @@ public record NetworkFault(
   /** Stands for a server of a throwaway cluster that is no node, such as its manager. */
   public static final String MANAGER = "manager";
 
-  /** Every message is held against the nodes, and a cut may have hundreds. */
+  private static final long FLAP_MILLIS = 1000;
+
+ /** Every message is held against the nodes, and a cut may have hundreds. */
   public NetworkFault {
     nodes = new LinkedHashSet<>(nodes);
     peers = new LinkedHashSet<>(peers);
@@ -33,13 +35,16 @@ public record NetworkFault(
   }
 
   /** What an effect on the network does to these nodes. */
-  public static NetworkFault of(Effect effect, List<String> nodes, Topology topology) {
-    if (effect.action() != Action.ISOLATE) {
-      return new NetworkFault(nodes, effect.variant(), effect.amount().toMillis());
+  public static Stream<NetworkFault> of(Effect effect, List<String> nodes, Topology topology) { if (effect.action() != Action.ISOLATE) { return Stream.of(new NetworkFault(nodes, effect.variant(), effect.amount().toMillis())); }
+    if (effect.isPartial()) {
+      return topology.nodes().stream()
+          .filter(node -> nodes.contains(node.name()))
+          .map(node -> new NetworkFault(List.of(node.name()), effect.verb(), 0,
+                      effect.cutsOff(node, topology.groupOf(node)).stream().map(Node::name).toList()));
     }
+    String kind = effect.variant().equals(Effect.FLAPPING) ? Effect.FLAPPING : effect.verb();
     Stream<String> members = topology.nodes().stream().filter(Node::inCluster).map(Node::name);
-    return new NetworkFault(
-        nodes, effect.verb(), 0, Stream.concat(members, Stream.of(MANAGER)).toList());
+    return Stream.of(new NetworkFault(nodes, kind, 0, Stream.concat(members, Stream.of(MANAGER)).toList()));
   }
 
   /** A partition that drops traffic both ways. */
@@ -58,6 +63,10 @@ public record NetworkFault(
   /** Whether one of these cuts drops what one node sends to another. */
   public static boolean drops(List<NetworkFault> cuts, String from, String to) {
     for (NetworkFault cut : cuts) {
+      // Every process reads the same clock, so all have a link that flaps up at the same time.
+      if (cut.kind.equals(Effect.FLAPPING) && System.currentTimeMillis() / FLAP_MILLIS % 2 == 1) {
+        continue;
+      }
       boolean leaves = cut.nodes.contains(from);
       if (!from.equals(to)
           && ((leaves && cut.peers.contains(to))

@@ -1,5 +1,9 @@
 package io.ledgerwatch.cli.plan;
 
+import java.util.stream.IntStream;
+
+import java.util.stream.Stream;
+
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -10,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * An action with all that a plan says of how it is done.
  *
  * @param verb the action's name in the plan
- * @param variant a partition's direction, what is slow, or the kind of damage; else empty
+ * @param variant a partition's direction, an isolation's shape, what is slow, or the kind of damage; else empty
  * @param amount the delay, the clock's offset, or how far a restore goes back; else zero
  * @param file a glob for the files that {@code corrupt} may damage; null for all
  * @param timeout of the command that applies it, if one does
@@ -27,6 +31,10 @@ public record Effect(
   public static final String OUTBOUND = "outbound";
   public static final String NETWORK = "network";
   public static final String DISK = "disk";
+  public static final String WHOLE = "whole";
+  public static final String BRIDGE = "bridge";
+  public static final String RING = "ring";
+  public static final String FLAPPING = "flapping";
   public static final String FLIP = "flip";
   public static final String TRUNCATE = "truncate";
 
@@ -79,12 +87,31 @@ public record Effect(
     return action.cuts() || variant.equals(NETWORK);
   }
 
+  /** Whether it leaves a member some of its peers. */
+  public boolean isPartial() {
+    return variant.equals(BRIDGE) || variant.equals(RING);
+  }
+
+  /**
+   * Of the members of one group, in order, those from which it cuts one of them off. In a bridge
+   * that member keeps only the next. In a ring it keeps just enough neighbours for a majority.
+   */
+  public <T> List<T> cutsOff(T member, List<T> group) {
+    int size = group.size();
+    int place = group.indexOf(member);
+    int reach = variant.equals(RING) ? (size / 2 + 1) / 2 : 0;
+    return IntStream.range(variant.equals(BRIDGE) ? 2 : reach + 1, size - reach)
+        .mapToObj(ahead -> group.get((place + ahead) % size))
+        .toList();
+  }
+
   /** How it is done, for the report, or empty if the verb says all. */
   public String detail() {
     String time = Units.timeText(amount);
     return switch (action) {
       case PARTITION -> variant.equals(BOTH) ? "" : variant + " traffic only";
-      case SLOW -> variant + ", by " + time;
+      case ISOLATE -> variant.equals(WHOLE) ? "" : variant;
+ case SLOW -> variant + ", by " + time;
       case CLOCK -> "by " + time;
       case RESTORE -> "back " + time;
       default -> "";
@@ -98,8 +125,16 @@ public record Effect(
         : commands().contains(key);
   }
 
+  /** The commands with a meaning of their own whose faults this command ends. */
+  static List<String> commandsEndedBy(String undo) {
+    return effects().filter(effect -> effect.undoCommand().equals(undo)).map(Effect::command).toList();
+  }
+
   private static List<String> commands() {
-    return Action.builtIn().stream()
+    return effects().flatMap(effect -> Stream.of(effect.command(), effect.undoCommand(), BACKUP)).distinct().toList();
+  }
+
+  private static Stream<Effect> effects() { return Action.builtIn().stream()
         .filter(action -> action != Action.MOVE_CHUNK)
         .flatMap(
             action ->
@@ -107,8 +142,6 @@ public record Effect(
                     .map(
                         each ->
                             new Effect(action, action.verb(), each, Duration.ZERO, null, TIMEOUT)))
-        .flatMap(effect -> List.of(effect.command(), effect.undoCommand(), BACKUP).stream())
-        .distinct()
-        .toList();
+        ;
   }
 }

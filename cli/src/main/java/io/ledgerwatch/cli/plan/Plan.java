@@ -154,12 +154,16 @@ public record Plan(
       Map<String, String> options,
       Map<String, String> serverSettings,
       Style style,
-      Map<String, String> commands,
-      Ingredients ingredients) {
+      Map<String, String> commands, Optional<Via> via, Ingredients ingredients) {
     public static final String DEFAULT_KIND = "reference";
 
     public StoreKind traits() {
       return StoreKind.named(kind);
+    }
+
+    /** Whether the command of this name is one of Ledgerwatch's own, and not the team's. */
+    public boolean isBuiltIn(String command) {
+      return via.filter(builtIn -> builtIn.provides(command)).isPresent();
     }
 
     public Optional<String> missingJar() {

@@ -1,5 +1,7 @@
 package io.ledgerwatch.cli.plan;
 
+import java.util.LinkedHashMap;
+
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.audit.workload.Mix;
@@ -161,7 +163,10 @@ final class PlanTree {
     }
     texts(to, "options", options);
     texts(to, "settings", store.serverSettings());
-    texts(to, "commands", store.commands());
+    Map<String, String> commands = new LinkedHashMap<>(store.commands());
+    commands.keySet().removeIf(store::isBuiltIn);
+    texts(to, "commands", commands);
+    store.via().ifPresent(via -> via.write(to));
   }
 
   private static void texts(ObjectNode to, String table, Map<String, String> values) {

@@ -58,6 +58,11 @@ public record Servers(List<Server> all) {
     return all.stream().filter(server -> server.node.group().equals(group)).toList();
   }
 
+  /** The endpoints of all the other servers. */
+  public List<String> othersThan(Server one) {
+    return all.stream().filter(server -> !server.equals(one)).map(Server::endpoint).toList();
+  }
+
   public Server named(String node) {
     return all.stream().filter(server -> server.node.name().equals(node)).findFirst().orElseThrow();
   }

@@ -1,5 +1,7 @@
 package io.ledgerwatch.cli.plan;
 
+import java.util.Optional;
+
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.kit.Options;
@@ -38,8 +40,7 @@ final class StoreReader {
         "commit_groups",
         "jars",
         "options",
-        "settings",
-        "commands");
+        "settings", "commands", "host");
     String kind = table.name("kind", Plan.Store.DEFAULT_KIND);
     if (!kind(table).hasEndpoints()) {
       table.forbid(
@@ -53,6 +54,9 @@ final class StoreReader {
           "settings", "are for a throwaway cluster; Ledgerwatch never reconfigures yours");
     }
     List<Path> jars = table.texts("jars").stream().map(table::resolve).toList();
+    Map<String, String> commands = new TreeMap<>(commands(table.table("commands"), endpoints.isEmpty()));
+    Optional<Via> via = Via.read(table, commands, endpoints.isEmpty());
+    via.ifPresent(builtIn -> commands.putAll(builtIn.commands()));
     return new Plan.Store(
         kind,
         shards,
@@ -66,8 +70,7 @@ final class StoreReader {
         options(table),
         withoutSecrets(table.table("settings")),
         style,
-        commands(table.table("commands"), endpoints.isEmpty()),
-        ingredients);
+        commands, via, ingredients);
   }
 
   /** An adapter is given the write endpoint as an option, and the whole path of a setup. */

@@ -107,6 +107,11 @@ public record Topology(List<Node> nodes) {
     return nodes.stream().filter(node -> node.answersTo(target)).toList();
   }
 
+  /** The nodes that hold the same data as this one, in order, and with it. */
+  public List<Node> groupOf(Node member) {
+    return nodes.stream().filter(node -> node.group().equals(member.group())).toList();
+  }
+
   /** The nodes that a fault with this target may ever hit. */
   public List<Node> candidates(String target) {
     return switch (target) {
@@ -157,7 +162,14 @@ public record Topology(List<Node> nodes) {
       return Optional.of(
           "\"isolate\" is for the store's members; use \"partition\" for other nodes");
     }
+    if (fault.effect().isPartial() && hit.stream().anyMatch(node -> fault.effect().cutsOff(node, groupOf(node)).isEmpty())) {
+      return Optional.of("a bridge needs three members, and a ring needs four");
+    }
     Plan.Store store = plan.store();
+    if (fault.effect().action() == Action.NAMED && store.isBuiltIn(fault.effect().command())
+        && !hit.stream().allMatch(node -> node.role() == Role.MEMBER)) {
+      return Optional.of("\"%s\" is for the store's members".formatted(fault.effect().verb()));
+    }
     if (plan.fleet() != null && store.endpoints().isEmpty() && fault.followsStoreLeader()) {
       return Optional.of("the hosts of a fleet would each find another leader; name a commit node");
     }
@@ -188,7 +200,15 @@ public record Topology(List<Node> nodes) {
     return Stream.of(effect.command(), needsUndo ? effect.undoCommand() : effect.command())
         .filter(verb -> !store.commands().containsKey(verb))
         .findFirst()
-        .map(verb -> "a fault on a cluster that you run needs store.commands." + verb);
+        .map(verb -> "a fault on a cluster that you run needs store.commands." + verb + withoutABuiltIn(verb, store));
+  }
+
+  private static String withoutABuiltIn(String command, Plan.Store store) {
+    return Via.STEPS.stream()
+        .filter(step -> step.command().equals(command))
+        .findFirst()
+        .map(step -> store.via().flatMap(via -> via.lack(step)).map(why -> "; " + why).orElse(", or store.commands.via"))
+        .orElse("");
   }
 
   static List<Node> numbered(Role role, int count, IntFunction<String> group) {
