@@ -191,6 +191,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 - [Naming the first commit that a rebuilt or restored copy has lost](commits-lost-across-a-break.md)
 - [What a run owes](what-a-run-owes.md)
 - [A history made of ordinary rows](history-from-rows.md)
+- [Built-in faults on a team's hosts](built-in-faults.md)
 
 ## Bugs
 

@@ -1,15 +1,11 @@
 package io.ledgerwatch.cli.command;
 
-import io.ledgerwatch.cli.node.RunFolder;
-
-import io.ledgerwatch.cli.fault.HostProbe;
-
-import java.util.List;
-
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.cli.doctor.Doctor;
 import io.ledgerwatch.cli.doctor.Signal;
+import io.ledgerwatch.cli.fault.HostProbe;
 import io.ledgerwatch.cli.launch.Deployment;
+import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
@@ -21,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;

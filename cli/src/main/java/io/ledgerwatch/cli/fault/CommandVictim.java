@@ -57,12 +57,15 @@ final class CommandVictim implements Victim {
           FaultRecord deed = episode.deed(target.node(), commands.nowMillis());
           commands.owe(effect.undoCommand(), target);
           book.intend(commands.has(effect.undoCommand()) ? deed.with(FaultRecord.Undo.OWED) : deed);
-          applied.put(effect.command(), effect); commands.hold(effect.undoCommand(), target); };
+          applied.put(effect.command(), effect);
+          commands.hold(effect.undoCommand(), target);
+        };
     if (holding.contains(effect.command())) {
       writeDown.run();
       return Optional.of("another fault held it so already, and no command was run");
     }
-    commands.run(effect.command(), target, commands.variables(episode, target), effect.timeout(), writeDown);
+    commands.run(
+        effect.command(), target, commands.variables(episode, target), effect.timeout(), writeDown);
     if (List.of(Action.KILL, Action.PAUSE, Action.PARTITION, Action.ISOLATE)
         .contains(effect.action())) {
       holding.add(effect.command());
@@ -152,7 +155,6 @@ final class CommandVictim implements Victim {
       undone(other -> other.action() == Action.PAUSE);
     }
   }
-
 
   private List<FaultRecord> owed() {
     return book.known().inForce().stream()

@@ -37,34 +37,45 @@ public record HostProbe(String node, Via via, List<String> lines) {
   /** Refuses a plan with a built-in fault that one of its hosts cannot have. */
   public static void check(Plan plan, RunFolder folder) {
     List<Plan.Fault> faults =
-        plan.faults().stream().filter(one -> plan.store().isBuiltIn(one.effect().command())).toList();
+        plan.faults().stream()
+            .filter(one -> plan.store().isBuiltIn(one.effect().command()))
+            .toList();
     Topology topology = Topology.of(plan);
     for (HostProbe host : faults.isEmpty() ? List.<HostProbe>of() : ofEachMember(plan, folder)) {
       for (Plan.Fault fault : faults) {
-        boolean mayHit = topology.candidates(fault.target()).stream().anyMatch(one -> one.name().equals(host.node));
+        boolean mayHit =
+            topology.candidates(fault.target()).stream()
+                .anyMatch(one -> one.name().equals(host.node));
         Optional<String> lack =
             Via.STEPS.stream()
                 .filter(step -> mayHit && step.command().equals(fault.effect().command()))
                 .findFirst()
                 .flatMap(host::lack);
         if (lack.isPresent()) {
-          throw new UsageException("faults[%d].action: %s cannot have \"%s\": %s"
-                  .formatted(plan.faults().indexOf(fault), host.node, fault.effect().verb(), lack.get()));
+          throw new UsageException(
+              "faults[%d].action: %s cannot have \"%s\": %s"
+                  .formatted(
+                      plan.faults().indexOf(fault), host.node, fault.effect().verb(), lack.get()));
         }
       }
     }
   }
 
   private static HostProbe ask(Via via, Servers servers, Servers.Server server, RunFolder folder) {
-    Map<String, String> peers = Map.of(StoreCommands.PEERS, String.join(" ", servers.othersThan(server)));
+    Map<String, String> peers =
+        Map.of(StoreCommands.PEERS, String.join(" ", servers.othersThan(server)));
     List<String> lines;
     try {
-      lines = Shell.output(via.script("probe"), server.arguments(), peers, folder, Effect.TIMEOUT, MOST_BYTES);
+      lines =
+          Shell.output(
+              via.script("probe"), server.arguments(), peers, folder, Effect.TIMEOUT, MOST_BYTES);
     } catch (IOException e) {
       lines = List.of("lacks any a way in: store.commands.via " + e.getMessage());
     }
     if (lines.stream().noneMatch(line -> line.startsWith("member ") || line.startsWith("lacks "))) {
-      lines = List.of("lacks any a store.commands.via that passes its input on, as `docker exec -i` does");
+      lines =
+          List.of(
+              "lacks any a store.commands.via that passes its input on, as `docker exec -i` does");
     }
     return new HostProbe(server.node().name(), via, lines.stream().map(Words::printable).toList());
   }
@@ -81,13 +92,20 @@ public record HostProbe(String node, Via via, List<String> lines) {
     }
     Map<String, List<String>> byLack = new LinkedHashMap<>(Map.of("", new ArrayList<>()));
     for (Via.Step step : Via.STEPS) {
-      byLack.computeIfAbsent(via.lack(step).or(() -> lack(step)).orElse(""), lack -> new ArrayList<>()).add(step.command());
+      byLack
+          .computeIfAbsent(
+              via.lack(step).or(() -> lack(step)).orElse(""), lack -> new ArrayList<>())
+          .add(step.command());
     }
-    List<String> summary = new ArrayList<>(after("member ").map(what -> node + " is " + what).toList());
+    List<String> summary =
+        new ArrayList<>(after("member ").map(what -> node + " is " + what).toList());
     byLack.forEach(
-        (lack, steps) -> summary.add(
+        (lack, steps) ->
+            summary.add(
                 lack.isEmpty()
-                    ? "%s can have %s".formatted(node, steps.isEmpty() ? "no built-in fault" : String.join(", ", steps))
+                    ? "%s can have %s"
+                        .formatted(
+                            node, steps.isEmpty() ? "no built-in fault" : String.join(", ", steps))
                     : "%s cannot have %s: %s".formatted(node, String.join(", ", steps), lack)));
     return summary;
   }
@@ -100,6 +118,8 @@ public record HostProbe(String node, Via via, List<String> lines) {
   }
 
   private Stream<String> after(String start) {
-    return lines.stream().filter(line -> line.startsWith(start)).map(line -> line.substring(start.length()));
+    return lines.stream()
+        .filter(line -> line.startsWith(start))
+        .map(line -> line.substring(start.length()));
   }
 }

@@ -28,12 +28,15 @@ final class Leases {
   synchronized void hold(String undo, StoreCommands.Target target, Map<String, String> variables) {
     Set<String> undos = held.computeIfAbsent(target.node(), node -> new HashSet<>());
     if (undos.add(undo) && undos.size() == 1) {
-      Threads.daemons("lease-" + target.node()).newThread(() -> renew(undos, target, variables)).start();
+      Threads.daemons("lease-" + target.node())
+          .newThread(() -> renew(undos, target, variables))
+          .start();
     }
   }
 
   synchronized void release(String undo, String node) {
-    held.computeIfPresent(node, (same, undos) -> undos.remove(undo) && undos.isEmpty() ? null : undos);
+    held.computeIfPresent(
+        node, (same, undos) -> undos.remove(undo) && undos.isEmpty() ? null : undos);
   }
 
   synchronized void releaseAll() {
@@ -45,11 +48,18 @@ final class Leases {
     return undos.isEmpty();
   }
 
-  private void renew(Set<String> undos, StoreCommands.Target target, Map<String, String> variables) {
+  private void renew(
+      Set<String> undos, StoreCommands.Target target, Map<String, String> variables) {
     while (!Shell.await(() -> isOver(undos), System.nanoTime() + PERIOD.toNanos())) {
       Shell.run(script, target.arguments(), variables, target.log(), PERIOD, () -> isOver(undos))
           .filter(failure -> !isOver(undos))
-          .ifPresent(failure -> LOG.warn("The host of {} may end its fault early: the renewal {}; see {}", target.node(), failure, target.log()));
+          .ifPresent(
+              failure ->
+                  LOG.warn(
+                      "The host of {} may end its fault early: the renewal {}; see {}",
+                      target.node(),
+                      failure,
+                      target.log()));
     }
   }
 }

@@ -1,7 +1,5 @@
 package io.ledgerwatch.cli.fault;
 
-import java.util.Objects;
-
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.Wiring;
 import io.ledgerwatch.cli.plan.Action;
@@ -21,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.Lock;
@@ -60,7 +59,8 @@ final class StoreCommands {
     this.scripts = scripts;
     this.folder = folder;
     this.book = book;
-    note = OwingRuns.of(folder, plan); leases = plan.store().via().map(Leases::new);
+    note = OwingRuns.of(folder, plan);
+    leases = plan.store().via().map(Leases::new);
   }
 
   /** By name, the members of a user's own cluster. */
@@ -92,7 +92,9 @@ final class StoreCommands {
       Servers.Server member = servers.named(target.node());
       List<String> peers =
           effect.isPartial()
-              ? effect.cutsOff(member, servers.in(member.node().group())).stream().map(Servers.Server::endpoint).toList()
+              ? effect.cutsOff(member, servers.in(member.node().group())).stream()
+                  .map(Servers.Server::endpoint)
+                  .toList()
               : servers.othersThan(member);
       variables.put(PEERS, String.join(" ", peers));
     }
@@ -106,7 +108,9 @@ final class StoreCommands {
 
   /** Keeps the member's host from ending a fault by itself, until this command has ended it. */
   void hold(String undo, Target target) {
-    leases.filter(any -> plan.store().isBuiltIn(undo) && !stopping).ifPresent(all -> all.hold(undo, target, variables(target)));
+    leases
+        .filter(any -> plan.store().isBuiltIn(undo) && !stopping)
+        .ifPresent(all -> all.hold(undo, target, variables(target)));
   }
 
   /** A node that the run started. */
@@ -140,7 +144,8 @@ final class StoreCommands {
   }
 
   void paid(String undo, Target target) {
-    leases.ifPresent(all -> all.release(undo, target.node())); note.paid(target.node(), undo);
+    leases.ifPresent(all -> all.release(undo, target.node()));
+    note.paid(target.node(), undo);
   }
 
   /** The time since load first started, as the schedule last had it. */
@@ -154,7 +159,8 @@ final class StoreCommands {
 
   /** From now on faults are only ended. */
   void stop() {
-    stopping = true; leases.ifPresent(Leases::releaseAll);
+    stopping = true;
+    leases.ifPresent(Leases::releaseAll);
   }
 
   void requireGoingOn() {

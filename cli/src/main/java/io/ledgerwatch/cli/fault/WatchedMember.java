@@ -92,9 +92,12 @@ final class WatchedMember implements Victim {
   }
 
   @Override
- public void takeUp(Episode episode) { commands.takeUp(episode); }
+  public void takeUp(Episode episode) {
+    commands.takeUp(episode);
+  }
 
- @Override public void release(List<Episode> remaining) throws IOException {
+  @Override
+  public void release(List<Episode> remaining) throws IOException {
     inForce.retainAll(remaining);
     lapsed.retainAll(remaining);
     commands.release(remaining.stream().filter(episode -> !lapsed.contains(episode)).toList());

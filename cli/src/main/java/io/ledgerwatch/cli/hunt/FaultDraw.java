@@ -1,9 +1,5 @@
 package io.ledgerwatch.cli.hunt;
 
-import io.ledgerwatch.cli.plan.Via;
-
-import java.util.stream.Stream;
-
 import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.cli.hunt.Moves.Move;
 import io.ledgerwatch.cli.hunt.Moves.Step;
@@ -15,6 +11,7 @@ import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.Spelling;
 import io.ledgerwatch.cli.plan.Units;
 import io.ledgerwatch.cli.plan.UsageException;
+import io.ledgerwatch.cli.plan.Via;
 import io.ledgerwatch.cli.store.ExternalStore;
 import io.ledgerwatch.wire.Json;
 import java.time.Duration;
@@ -24,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -73,7 +71,12 @@ final class FaultDraw {
       wanted.addAll(Moves.ON_SHARDS);
       wanted.addAll(Moves.OF_CHUNKS);
     }
-    Stream.concat(Stream.of(Via.PACKET_LOSS).filter(base.store()::isBuiltIn), base.campaign().actions().stream()).distinct().map(Moves::own).forEach(wanted::add);
+    Stream.concat(
+            Stream.of(Via.PACKET_LOSS).filter(base.store()::isBuiltIn),
+            base.campaign().actions().stream())
+        .distinct()
+        .map(Moves::own)
+        .forEach(wanted::add);
     for (Move move : wanted) {
       try {
         check(move);

@@ -37,7 +37,8 @@ final class Moves {
     /** Whether a store that elects must replace its leader, if this lasts. */
     boolean deposes() {
       return target.equals(LEADER)
-          && !keys.containsKey("shape") && Action.of(action).filter(known -> known.stops() || known.cuts()).isPresent();
+          && !keys.containsKey("shape")
+          && Action.of(action).filter(known -> known.stops() || known.cuts()).isPresent();
     }
   }
 
@@ -108,9 +109,18 @@ final class Moves {
               new Step(50, "kill", LEADER, 2000)),
           move("a member is killed", 1, new Step(0, "kill", MEMBERS, 2000, ONE)),
           move("a standby is isolated", 1, new Step(0, "isolate", STANDBYS, 4000, ONE)),
-          move("the leader reaches only one other member", 1, new Step(0, "isolate", LEADER, 4000, Map.of("shape", "bridge"))),
-          move("the members form a ring of majorities", 1, new Step(0, "isolate", MEMBERS, 4000, Map.of("shape", "ring"))),
-          move("the leader's links flap", 1, new Step(0, "isolate", LEADER, 5000, Map.of("shape", "flapping"))),
+          move(
+              "the leader reaches only one other member",
+              1,
+              new Step(0, "isolate", LEADER, 4000, Map.of("shape", "bridge"))),
+          move(
+              "the members form a ring of majorities",
+              1,
+              new Step(0, "isolate", MEMBERS, 4000, Map.of("shape", "ring"))),
+          move(
+              "the leader's links flap",
+              1,
+              new Step(0, "isolate", LEADER, 5000, Map.of("shape", "flapping"))),
           move("a member is wiped", 3, new Step(0, "wipe", MEMBERS, 1000, ONE)),
           move("a member is restored", 3, new Step(0, "restore", MEMBERS, 1000, ONE)),
           move("a member's file is damaged", 3, new Step(0, "corrupt", MEMBERS, 1000, ONE)),

@@ -1,12 +1,11 @@
 package io.ledgerwatch.cli.launch;
 
-import io.ledgerwatch.cli.fault.HostProbe;
-
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.cli.fault.FaultObligations;
 import io.ledgerwatch.cli.fault.FaultRecordBook;
+import io.ledgerwatch.cli.fault.HostProbe;
 import io.ledgerwatch.cli.fault.Leftovers;
 import io.ledgerwatch.cli.fault.ReadyCommand;
 import io.ledgerwatch.cli.fleet.Attempts;

@@ -24,7 +24,7 @@ public record NetworkFault(
 
   private static final long FLAP_MILLIS = 1000;
 
- /** Every message is held against the nodes, and a cut may have hundreds. */
+  /** Every message is held against the nodes, and a cut may have hundreds. */
   public NetworkFault {
     nodes = new LinkedHashSet<>(nodes);
     peers = new LinkedHashSet<>(peers);
@@ -35,16 +35,27 @@ public record NetworkFault(
   }
 
   /** What an effect on the network does to these nodes. */
-  public static Stream<NetworkFault> of(Effect effect, List<String> nodes, Topology topology) { if (effect.action() != Action.ISOLATE) { return Stream.of(new NetworkFault(nodes, effect.variant(), effect.amount().toMillis())); }
+  public static Stream<NetworkFault> of(Effect effect, List<String> nodes, Topology topology) {
+    if (effect.action() != Action.ISOLATE) {
+      return Stream.of(new NetworkFault(nodes, effect.variant(), effect.amount().toMillis()));
+    }
     if (effect.isPartial()) {
       return topology.nodes().stream()
           .filter(node -> nodes.contains(node.name()))
-          .map(node -> new NetworkFault(List.of(node.name()), effect.verb(), 0,
-                      effect.cutsOff(node, topology.groupOf(node)).stream().map(Node::name).toList()));
+          .map(
+              node ->
+                  new NetworkFault(
+                      List.of(node.name()),
+                      effect.verb(),
+                      0,
+                      effect.cutsOff(node, topology.groupOf(node)).stream()
+                          .map(Node::name)
+                          .toList()));
     }
     String kind = effect.variant().equals(Effect.FLAPPING) ? Effect.FLAPPING : effect.verb();
     Stream<String> members = topology.nodes().stream().filter(Node::inCluster).map(Node::name);
-    return Stream.of(new NetworkFault(nodes, kind, 0, Stream.concat(members, Stream.of(MANAGER)).toList()));
+    return Stream.of(
+        new NetworkFault(nodes, kind, 0, Stream.concat(members, Stream.of(MANAGER)).toList()));
   }
 
   /** A partition that drops traffic both ways. */

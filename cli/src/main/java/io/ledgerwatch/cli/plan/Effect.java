@@ -1,20 +1,19 @@
 package io.ledgerwatch.cli.plan;
 
-import java.util.stream.IntStream;
-
-import java.util.stream.Stream;
-
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An action with all that a plan says of how it is done.
  *
  * @param verb the action's name in the plan
- * @param variant a partition's direction, an isolation's shape, what is slow, or the kind of damage; else empty
+ * @param variant a partition's direction, an isolation's shape, what is slow, or the kind of
+ *     damage; else empty
  * @param amount the delay, the clock's offset, or how far a restore goes back; else zero
  * @param file a glob for the files that {@code corrupt} may damage; null for all
  * @param timeout of the command that applies it, if one does
@@ -111,7 +110,7 @@ public record Effect(
     return switch (action) {
       case PARTITION -> variant.equals(BOTH) ? "" : variant + " traffic only";
       case ISOLATE -> variant.equals(WHOLE) ? "" : variant;
- case SLOW -> variant + ", by " + time;
+      case SLOW -> variant + ", by " + time;
       case CLOCK -> "by " + time;
       case RESTORE -> "back " + time;
       default -> "";
@@ -127,21 +126,27 @@ public record Effect(
 
   /** The commands with a meaning of their own whose faults this command ends. */
   static List<String> commandsEndedBy(String undo) {
-    return effects().filter(effect -> effect.undoCommand().equals(undo)).map(Effect::command).toList();
+    return effects()
+        .filter(effect -> effect.undoCommand().equals(undo))
+        .map(Effect::command)
+        .toList();
   }
 
   private static List<String> commands() {
-    return effects().flatMap(effect -> Stream.of(effect.command(), effect.undoCommand(), BACKUP)).distinct().toList();
+    return effects()
+        .flatMap(effect -> Stream.of(effect.command(), effect.undoCommand(), BACKUP))
+        .distinct()
+        .toList();
   }
 
-  private static Stream<Effect> effects() { return Action.builtIn().stream()
+  private static Stream<Effect> effects() {
+    return Action.builtIn().stream()
         .filter(action -> action != Action.MOVE_CHUNK)
         .flatMap(
             action ->
                 action.variants.stream()
                     .map(
                         each ->
-                            new Effect(action, action.verb(), each, Duration.ZERO, null, TIMEOUT)))
-        ;
+                            new Effect(action, action.verb(), each, Duration.ZERO, null, TIMEOUT)));
   }
 }

@@ -154,7 +154,9 @@ public record Plan(
       Map<String, String> options,
       Map<String, String> serverSettings,
       Style style,
-      Map<String, String> commands, Optional<Via> via, Ingredients ingredients) {
+      Map<String, String> commands,
+      Optional<Via> via,
+      Ingredients ingredients) {
     public static final String DEFAULT_KIND = "reference";
 
     public StoreKind traits() {

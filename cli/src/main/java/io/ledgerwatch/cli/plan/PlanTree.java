@@ -1,7 +1,5 @@
 package io.ledgerwatch.cli.plan;
 
-import java.util.LinkedHashMap;
-
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.audit.workload.Mix;
@@ -10,6 +8,7 @@ import io.ledgerwatch.report.Objectives;
 import io.ledgerwatch.wire.Json;
 import io.ledgerwatch.wire.Tls;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

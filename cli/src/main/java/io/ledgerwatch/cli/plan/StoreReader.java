@@ -1,7 +1,5 @@
 package io.ledgerwatch.cli.plan;
 
-import java.util.Optional;
-
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.kit.Options;
@@ -10,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Reads the systems under test: {@code [store]} and {@code [[followers]]}. */
@@ -40,7 +39,9 @@ final class StoreReader {
         "commit_groups",
         "jars",
         "options",
-        "settings", "commands", "host");
+        "settings",
+        "commands",
+        "host");
     String kind = table.name("kind", Plan.Store.DEFAULT_KIND);
     if (!kind(table).hasEndpoints()) {
       table.forbid(
@@ -54,7 +55,8 @@ final class StoreReader {
           "settings", "are for a throwaway cluster; Ledgerwatch never reconfigures yours");
     }
     List<Path> jars = table.texts("jars").stream().map(table::resolve).toList();
-    Map<String, String> commands = new TreeMap<>(commands(table.table("commands"), endpoints.isEmpty()));
+    Map<String, String> commands =
+        new TreeMap<>(commands(table.table("commands"), endpoints.isEmpty()));
     Optional<Via> via = Via.read(table, commands, endpoints.isEmpty());
     via.ifPresent(builtIn -> commands.putAll(builtIn.commands()));
     return new Plan.Store(
@@ -70,7 +72,9 @@ final class StoreReader {
         options(table),
         withoutSecrets(table.table("settings")),
         style,
-        commands, via, ingredients);
+        commands,
+        via,
+        ingredients);
   }
 
   /** An adapter is given the write endpoint as an option, and the whole path of a setup. */

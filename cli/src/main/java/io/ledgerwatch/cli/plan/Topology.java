@@ -162,11 +162,13 @@ public record Topology(List<Node> nodes) {
       return Optional.of(
           "\"isolate\" is for the store's members; use \"partition\" for other nodes");
     }
-    if (fault.effect().isPartial() && hit.stream().anyMatch(node -> fault.effect().cutsOff(node, groupOf(node)).isEmpty())) {
+    if (fault.effect().isPartial()
+        && hit.stream().anyMatch(node -> fault.effect().cutsOff(node, groupOf(node)).isEmpty())) {
       return Optional.of("a bridge needs three members, and a ring needs four");
     }
     Plan.Store store = plan.store();
-    if (fault.effect().action() == Action.NAMED && store.isBuiltIn(fault.effect().command())
+    if (fault.effect().action() == Action.NAMED
+        && store.isBuiltIn(fault.effect().command())
         && !hit.stream().allMatch(node -> node.role() == Role.MEMBER)) {
       return Optional.of("\"%s\" is for the store's members".formatted(fault.effect().verb()));
     }
@@ -200,14 +202,24 @@ public record Topology(List<Node> nodes) {
     return Stream.of(effect.command(), needsUndo ? effect.undoCommand() : effect.command())
         .filter(verb -> !store.commands().containsKey(verb))
         .findFirst()
-        .map(verb -> "a fault on a cluster that you run needs store.commands." + verb + withoutABuiltIn(verb, store));
+        .map(
+            verb ->
+                "a fault on a cluster that you run needs store.commands."
+                    + verb
+                    + withoutABuiltIn(verb, store));
   }
 
   private static String withoutABuiltIn(String command, Plan.Store store) {
     return Via.STEPS.stream()
         .filter(step -> step.command().equals(command))
         .findFirst()
-        .map(step -> store.via().flatMap(via -> via.lack(step)).map(why -> "; " + why).orElse(", or store.commands.via"))
+        .map(
+            step ->
+                store
+                    .via()
+                    .flatMap(via -> via.lack(step))
+                    .map(why -> "; " + why)
+                    .orElse(", or store.commands.via"))
         .orElse("");
   }
 

@@ -81,13 +81,16 @@ public record Via(
       return Optional.empty();
     }
     if (throwaway) {
-      throw store.table("commands").error(VIA, "needs store.endpoints: it is for a cluster that you run");
+      throw store
+          .table("commands")
+          .error(VIA, "needs store.endpoints: it is for a cluster that you run");
     }
     PlanTable host = store.table("host").only("port", "other_ports", "data", "may_destroy_data");
     List<Integer> others = new ArrayList<>();
     if (host.has("other_ports")) {
       host.value("other_ports").forEach(one -> others.add(one.isInt() ? one.asInt() : 0));
-      if (!host.value("other_ports").isArray() || others.stream().anyMatch(one -> one < 1 || one > LAST_PORT)) {
+      if (!host.value("other_ports").isArray()
+          || others.stream().anyMatch(one -> one < 1 || one > LAST_PORT)) {
         throw host.expected("other_ports", "a list of ports, such as [8008]");
       }
     }
@@ -137,19 +140,22 @@ public record Via(
   /** Whether the plan's command of this name is a built-in one. */
   public boolean provides(String command) {
     return STEPS.stream()
-        .anyMatch(step -> List.of(step.command, step.undo).contains(command) && lack(step).isEmpty());
+        .anyMatch(
+            step -> List.of(step.command, step.undo).contains(command) && lack(step).isEmpty());
   }
 
   /**
-   * Why the plan does not have a built-in fault, if it does not. A team's command cannot end what
-   * a built-in one did, or the reverse, so one such command replaces all that share its undo.
+   * Why the plan does not have a built-in fault, if it does not. A team's command cannot end what a
+   * built-in one did, or the reverse, so one such command replaces all that share its undo.
    */
   public Optional<String> lack(Step step) {
     List<String> rivals = new ArrayList<>(Effect.commandsEndedBy(step.undo));
     Collections.addAll(rivals, step.command, step.undo, Effect.UNDO + step.command);
     Optional<String> rival = rivals.stream().filter(own::contains).findFirst();
     if (rival.isPresent()) {
-      return Optional.of("the plan's own store.commands.%s takes the place of the built-in commands".formatted(rival.get()));
+      return Optional.of(
+          "the plan's own store.commands.%s takes the place of the built-in commands"
+              .formatted(rival.get()));
     }
     boolean destroys = step.needs.contains("data");
     boolean fills = step.command.equals(FULL_DISK);

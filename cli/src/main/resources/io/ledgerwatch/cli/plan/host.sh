@@ -141,17 +141,21 @@ lack_peers() {
   (addresses >/dev/null) 2>/dev/null || echo "an address of its own for each of: $peers"
 }
 
+# The files that the member has opened itself. It may have inherited its output and its folder.
+open_files() {
+  for pid in $(pids); do
+    find "/proc/$pid/fd" -type l ! -name '[012]' -exec readlink {} + 2>/dev/null || true
+  done
+}
+
+uses() { open_files | folder=$1/ awk 'index($0, ENVIRON["folder"]) == 1 { n++ } END { exit !n }'; }
+
 # A mistake in the plan must not cost another program its files.
 lack_data() {
-  folder=$(cd "$data" 2>/dev/null && pwd -P) || folder=/
-  for pid in $(pids); do
-    if (set +f && readlink "/proc/$pid/cwd" "/proc/$pid/fd/"*) 2>/dev/null |
-      awk -v folder="$folder/" 'index($0 "/", folder) == 1 { found = 1 } END { exit !found }'; then
-      case $folder in /var | /var/lib | /var/log | /usr | /dev | /run | /tmp | /home | /opt | /srv) ;;
-      *) return ;; esac
-    fi
-  done
-  echo "a store.host.data that is the member's own folder, which $data is not"
+  user=$(describe | sed 's/[, ].*//')
+  folder=$(cd "$data" 2>/dev/null && pwd -P) && within 5 uses "$folder" &&
+    [ -z "$(find "$folder/" -mindepth 1 ! -user "$user" ! -name lost+found 2>/dev/null | head -1)" ] ||
+    echo "a store.host.data that is the member's own folder: it must use $data, and own all in it"
 }
 
 lack_own_disk() {
@@ -308,7 +312,10 @@ END
 }
 
 cuts='partition inbound outbound isolate bridge ring flapping'
-is_cut_besides() { for other in $cuts; do [ "$other" != "$1" ] && has "$other" && return; done; return 1; }
+is_cut_besides() {
+  for other in $cuts; do [ "$other" != "$1" ] && has "$other" && return; done
+  return 1
+}
 has_dropped() { nft list table inet "${key}_$1" | grep -q 'packets [1-9]'; }
 
 # Adding a table that exists changes nothing, so this succeeds whether or not it does.

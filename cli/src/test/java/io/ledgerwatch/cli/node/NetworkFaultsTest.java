@@ -1,17 +1,8 @@
 package io.ledgerwatch.cli.node;
 
-import java.util.stream.IntStream;
-
-import java.time.Duration;
-
-import io.ledgerwatch.cli.plan.Action;
-
-import org.junit.jupiter.params.provider.CsvSource;
-
-import org.junit.jupiter.params.ParameterizedTest;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
@@ -19,16 +10,29 @@ import io.ledgerwatch.cli.plan.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NetworkFaultsTest {
   @ParameterizedTest
-  @CsvSource({"bridge, 3, 1", "bridge, 5, 4 0 1", "ring, 3, ''", "ring, 4, 0", "ring, 5, 4 0", "ring, 7, 5 6"})
-  void aPartialIsolationLeavesTheNextMemberOrANeighbouringMajority(String shape, int members, String cutOff) {
-    Effect effect = new Effect(Action.ISOLATE, "isolate", shape, Duration.ZERO, null, Effect.TIMEOUT);
+  @CsvSource({
+    "bridge, 3, 1",
+    "bridge, 5, 4 0 1",
+    "ring, 3, ''",
+    "ring, 4, 0",
+    "ring, 5, 4 0",
+    "ring, 7, 5 6"
+  })
+  void aPartialIsolationLeavesTheNextMemberOrANeighbouringMajority(
+      String shape, int members, String cutOff) {
+    Effect effect =
+        new Effect(Action.ISOLATE, "isolate", shape, Duration.ZERO, null, Effect.TIMEOUT);
     List<String> group = IntStream.range(0, members).mapToObj(String::valueOf).toList();
 
     assertThat(String.join(" ", effect.cutsOff("2", group))).isEqualTo(cutOff);
@@ -38,8 +42,11 @@ class NetworkFaultsTest {
   void isolatedMembersReachTheHarnessAndNeitherEachOtherNorTheManager() {
     Plan plan =
         PlanFile.quick().set("faults=[{at='1s', action='isolate', target='store-standby'}]").plan();
-    List<NetworkFault> cut = NetworkFault.of(
-            plan.faults().get(0).effect(), List.of("commit-1", "commit-2"), Topology.of(plan)).toList(); List<NetworkFault> cuts = NetworkFault.parse(NetworkFault.format(cut));
+    List<NetworkFault> cut =
+        NetworkFault.of(
+                plan.faults().get(0).effect(), List.of("commit-1", "commit-2"), Topology.of(plan))
+            .toList();
+    List<NetworkFault> cuts = NetworkFault.parse(NetworkFault.format(cut));
     List<String> all =
         List.of(
             "commit-1",

@@ -1,0 +1,70 @@
+#!/bin/sh
+# Runs in the etcd lab. Applies each built-in fault to the first member, looks at its effect from
+# outside, lets the lease run out as if the launcher were gone, and compares the host with what it was.
+# $1 is a folder with each of the plan's commands, and `expire`, which renews the lease for a moment.
+set -eu
+commands=$1
+export LEDGERWATCH_RUN="a run's \"folder\" \$(false)"
+
+await() {
+  for _ in $(seq 150); do
+    "$@" && return
+    sleep 0.2
+  done
+  echo "never: $*" && exit 1
+}
+
+step() { LEDGERWATCH_PEERS=${2:-192.0.2.2:2379 192.0.2.3:2379} sh "$commands/$1" 192.0.2.1:2379 1; }
+get() { curl -fs --noproxy '*' --max-time "${patience:-1}" -o /dev/null "http://192.0.2.1:$1"; }
+client() { get 2379/version; }
+peer() { ip netns exec "db$1" curl -fs --noproxy '*' --max-time 1 -o /dev/null http://192.0.2.1:2380/version; }
+not() { ! "$@"; }
+etcd_state() { ps -o state= -p "$(pgrep -f 'etcd --name=db1')" 2>/dev/null; }
+is() { [ "$("$1")" = "$2" ]; }
+room() { df --output=avail /run/lab/disk-1 | tail -1 | tr -d ' '; }
+resent() { awk '/^Tcp: [0-9]/ { print $13 }' "/proc/$(cat /run/lab/192.0.2.1)/net/snmp"; }
+host() { ip netns exec db1 nft -s list ruleset && ls /run && pgrep -cf 'ledgerwatch_[0-9]*/program' || true; }
+
+# Another program of the member's user, and another program's rules.
+ip netns exec db1 setpriv --reuid=nobody /usr/bin/python3 -m http.server -d /usr/share 8000 2>/dev/null &
+ip netns exec db1 nft 'add table inet theirs; add chain inet theirs kept'
+await get 8000
+before=$(host)
+
+ends_by_itself() {
+  patience=20 await get 8000
+  step expire
+  await is host "$before"
+  await client
+  await peer 2
+  await not is room 0
+  echo "ended $1"
+}
+
+step kill && await not pgrep -f 'etcd --name=db1' && ends_by_itself kill
+step pause && await is etcd_state T && ends_by_itself pause
+for cut in partition partition-inbound partition-outbound; do
+  step $cut
+  await not client && await not peer 2 && ends_by_itself $cut
+done
+step isolate && await client && await not peer 2 && await not peer 3 && ends_by_itself isolate
+step isolate-bridge 192.0.2.3:2379 && await peer 2 && await not peer 3 && ends_by_itself bridge
+step isolate-flapping
+for _ in 1 2; do
+  await not ip netns exec db2 curl -fs --noproxy '*' --max-time 0.3 -o /dev/null http://192.0.2.1:2380/version
+  await peer 2
+done
+ends_by_itself flapping
+was=$(resent)
+step packet-loss && await not is resent "$was" && ends_by_itself packet-loss
+step full-disk && await is room 0 && ends_by_itself full-disk
+
+# The launcher's own undo leaves as little.
+step pause && step partition && step heal && await is etcd_state T
+step resume && await is host "$before" && await client && echo undone
+
+files() { find /run/lab/disk-1/etcd -name db -exec cksum {} +; }
+step pause
+sum=$(files)
+LEDGERWATCH_FILE=db step corrupt >/dev/null
+[ "$(files)" != "$sum" ] && echo corrupted
