@@ -23,7 +23,11 @@ etcd_state() { ps -o state= -p "$(pgrep -f 'etcd --name=db1')" 2>/dev/null; }
 is() { [ "$("$1")" = "$2" ]; }
 room() { df --output=avail /run/lab/disk-1 | tail -1 | tr -d ' '; }
 resent() { awk '/^Tcp: [0-9]/ { print $13 }' "/proc/$(cat /run/lab/192.0.2.1)/net/snmp"; }
-host() { ip netns exec db1 nft -s list ruleset && ls /run && pgrep -cf 'ledgerwatch_[0-9]*/program' || true; }
+host() {
+  ip netns exec db1 nft -s list ruleset
+  ls /run
+  pgrep -cf 'ledgerwatch_[0-9]*/program' || true
+}
 
 # Another program of the member's user, and another program's rules.
 ip netns exec db1 setpriv --reuid=nobody /usr/bin/python3 -m http.server -d /usr/share 8000 2>/dev/null &
