@@ -30,7 +30,7 @@ public abstract class MariaJournalAdapter extends JournalVariant {
   }
 
   private MariaJournalAdapter(StoreAdapter usual, Product product) {
-    super(usual, "one_string", "sync_wait", "fresh_reads");
+    super(usual, "one_string", "two_phase", "sync_wait", "fresh_reads");
     this.product = product;
   }
 

@@ -28,6 +28,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +74,7 @@ final class MariaWriter implements AutoCloseable {
   private final Statements statements;
   private final Spellings spellings;
   private final IngredientSql spelled;
+  private final Optional<TwoPhase> twoPhase;
   private final boolean oneString;
 
   /** Whether a commit on a read-only member would be that member's alone. */
@@ -101,6 +103,7 @@ final class MariaWriter implements AutoCloseable {
     statements = new Statements(database, settings.style());
     spellings = new Spellings(settings.ingredients());
     spelled = MariaIngredients.sql(database, options);
+    twoPhase = options.twoPhase() ? Optional.of(new TwoPhase()) : Optional.empty();
     oneString = options.oneString();
     hasReplicas = options.replication() != ReplicationMode.GALERA;
     own = route(nodes, options);
@@ -171,6 +174,11 @@ final class MariaWriter implements AutoCloseable {
     if (route.equals(own)) {
       answers.sentTo(transaction, node.index);
     }
+    boolean inTwoPhases = twoPhase.isPresent() && WriteEndpoint.isFor(batch);
+    // Heartbeats go on for as long as anybody needs a fence.
+    if (marker && twoPhase.filter(TwoPhase::isDue).isPresent()) {
+      var unused = fills.call(() -> node.call(twoPhase.get()::rollBackAbandoned));
+    }
     boolean allWrite = nodes.isMultiPrimary();
     if (allWrite) {
       answers.showsEarly(transaction);
@@ -184,7 +192,14 @@ final class MariaWriter implements AutoCloseable {
     Function<List<Statements.Step>, Count> once =
         steps -> {
           Connections.Work<Count> attempt =
-              on -> attempt(on, bounds(node, on), steps, marker, outcome, confined);
+              on ->
+                  attempt(
+                      on,
+                      inTwoPhases ? TwoPhase.bounds() : bounds(node, on),
+                      steps,
+                      marker,
+                      outcome,
+                      confined);
           return node.call(
               marker ? nodes.inCommonOrder(allWrite ? inTurn(attempt) : attempt) : attempt);
         };
@@ -269,15 +284,23 @@ final class MariaWriter implements AutoCloseable {
       Runnable confined)
       throws SQLException {
     String refusal = "";
+    boolean mayBePrepared = false;
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       if (oneString || prepared(statement, bounds, steps)) {
         outcome.accept(Commits.Status.UNKNOWN);
+        for (String sql : bounds.prepare()) {
+          mayBePrepared = true;
+          statement.execute(sql);
+        }
         statement.execute(oneString ? Statements.oneString(steps, bounds) : bounds.commit());
         outcome.accept(Commits.Status.COMMITTED);
         return Count.WORKED;
       }
     } catch (SQLException e) {
+      if (mayBePrepared) {
+        throw e;
+      }
       refusal = MariaServer.withoutUser(e);
       if (e.getErrorCode() == GIVEN_UP) {
         bounds.rollBack(connection);

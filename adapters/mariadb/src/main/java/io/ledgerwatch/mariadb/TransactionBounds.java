@@ -1,5 +1,6 @@
 package io.ledgerwatch.mariadb;
 
+import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
@@ -8,7 +9,12 @@ import java.sql.SQLException;
 import java.util.List;
 
 /** The statements that begin and end a transaction, so that no read-only member commits it. */
-record TransactionBounds(String begin, String commit, List<String> rollback) {
+record TransactionBounds(String begin, List<String> prepare, String commit, List<String> rollback) {
+  /** With a commit in one phase. */
+  TransactionBounds(String begin, String commit, List<String> rollback) {
+    this(begin, List.of(), commit, rollback);
+  }
+
   /** For a login whose commits the server itself refuses there. */
   static final TransactionBounds PLAIN =
       new TransactionBounds("START TRANSACTION", "COMMIT", List.of("ROLLBACK"));
@@ -31,7 +37,13 @@ record TransactionBounds(String begin, String commit, List<String> rollback) {
 
   void rollBack(Connection connection) throws SQLException {
     for (String statement : rollback) {
-      Sql.execute(connection, statement);
+      try {
+        Sql.execute(connection, Ingredient.text(statement));
+      } catch (SQLException e) {
+        if (!Ingredient.mayFail(statement)) {
+          throw e;
+        }
+      }
     }
   }
 }

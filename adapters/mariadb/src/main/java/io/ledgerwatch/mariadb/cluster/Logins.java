@@ -25,7 +25,14 @@ final class Logins {
                 ALTER USER root@localhost ACCOUNT LOCK;
                 %s
                 GRANT SELECT ON performance_schema.* TO '%s'@'127.0.0.1';"""
-                    .formatted(run(RUN, site, password, "REPLICATION CLIENT"), RUN))
+                    .formatted(
+                        run(
+                            RUN,
+                            site,
+                            password,
+                            "REPLICATION CLIENT"
+                                + (site.options().twoPhase() ? ", XA_RECOVER_ADMIN" : "")),
+                        RUN))
         + """
 
         CREATE USER '%s'@'127.0.0.1' IDENTIFIED BY '%s';

@@ -44,6 +44,10 @@ public final class Throwaway implements ConfigurableCluster {
   /** Refuses options that are bad, or that this plan's cluster has no use for. */
   public static void validate(MariaOptions options, StoreSettings settings) {
     Policy.of(options, isThrowaway(settings));
+    if (options.twoPhase() && !isThrowaway(settings)) {
+      throw new IllegalArgumentException(
+          "store.options.two_phase needs a throwaway cluster, as a killed run would leave prepared transactions that hold locks");
+    }
   }
 
   /** What its server says of its release. */

@@ -46,6 +46,7 @@ public record MariaOptions(
             "account_balance",
             "isolation",
             "one_string",
+            "two_phase",
             "sync_wait",
             "fresh_reads",
             "in_flight",
@@ -66,6 +67,11 @@ public record MariaOptions(
     if (product == Product.MYSQL && all.flag("one_string")) {
       throw new IllegalArgumentException("store.options.one_string is only for MariaDB");
     }
+    if (all.flag("two_phase")
+        && (product != Product.MYSQL || replication == ReplicationMode.GROUP)) {
+      throw new IllegalArgumentException(
+          "store.options.two_phase is only for a source of MySQL with replicas");
+    }
     boolean syncWait = galera && all.choice("sync_wait", "true", "false").equals("true");
     return new MariaOptions(
         product,
@@ -80,6 +86,11 @@ public record MariaOptions(
         all.text("fresh_reads").isPresent() ? all.flag("fresh_reads") : syncWait,
         (int) all.number("in_flight", 12, 1, 1024),
         all.flag("atomic"));
+  }
+
+  /** Whether each transfer is an XA transaction. */
+  public boolean twoPhase() {
+    return all.flag("two_phase");
   }
 
   /** Whether a node may have more transactions open than {@link #inFlight}, if they help. */
