@@ -111,7 +111,7 @@ BUGS = [
     ),
     Bug("mysql-online-rebuild", "mysql-8.4.2", ("optimize.*|.*in-place",), control="mysql-9.6.0"),
     Bug("mysql-xa-crash", "mysql-8.0.29", ("two-phase.*",), control="mysql-8.4.2"),
-    Bug("mongodb-unique-index", "mongodb-5.0.1", (".*retr(y|ied).*",), control="mongodb-5.0.3"),
+    Bug("mongodb-unique-index", "mongodb-5.0.1", ("requests",), control="mongodb-5.0.3"),
     Bug(
         "mongodb-chunk-move", "mongodb-6.0.12", ("slow-.*|posting-first",), control="mongodb-6.0.16"
     ),

@@ -1,8 +1,11 @@
 package io.ledgerwatch.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,20 @@ public record BankStatement(String name, String copy, boolean routine, Query que
 
   /** One way to ask, and the rows that it gave, as text that differs whenever the rows do. */
   public record Answer(String query, String rows) {
+    private static final int SHOWN_CHARACTERS = 200;
+
+    /** Keeps only the start of long rows, and a hash of them all. */
+    public static Answer shortened(String query, String rows) {
+      return new Answer(
+          query,
+          rows.length() <= SHOWN_CHARACTERS
+              ? rows
+              : "%s... (hash %s)"
+                  .formatted(
+                      rows.substring(0, SHOWN_CHARACTERS),
+                      UUID.nameUUIDFromBytes(rows.getBytes(UTF_8))));
+    }
+
     /** The first that differs from the first of all. */
     public static Optional<Answer> dissenting(List<Answer> answers) {
       return answers.stream().filter(one -> !one.rows.equals(answers.get(0).rows)).findFirst();

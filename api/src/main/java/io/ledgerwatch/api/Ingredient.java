@@ -28,10 +28,10 @@ public record Ingredient(
   }
 
   /** Refuses what only a SQL store can run, for an adapter that is none. */
-  public void requireNoQueries() {
-    if (kind == Kind.STATEMENT || !pick.isEmpty() || onFollower) {
+  public void requireNoPicks() {
+    if (!pick.isEmpty() || onFollower) {
       throw new IllegalArgumentException(
-          "the ingredient \"%s\" is a statement, has a pick or runs on a follower, which only a SQL store can do"
+          "the ingredient \"%s\" has a pick or runs on a follower, which only a SQL store can do"
               .formatted(name));
     }
   }

@@ -40,7 +40,11 @@ final class EtcdIngredients implements IngredientSupport {
   public void validate(StoreSettings settings) {
     SpelledRequest requests = new SpelledRequest(new KeySpace(settings.prefix()));
     for (Ingredient one : settings.ingredients()) {
-      one.requireNoQueries();
+      one.requireNoPicks();
+      if (one.kind() == Ingredient.Kind.STATEMENT) {
+        throw new IllegalArgumentException(
+            "etcd has one way to read a key, and takes no statement");
+      }
       if (one.kind() != Ingredient.Kind.SPELLING) {
         calls(one, requests.words(1), 1);
       } else if (requests.sample(one).getFailureCount() > 0) {

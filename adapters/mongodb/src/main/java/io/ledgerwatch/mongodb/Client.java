@@ -314,7 +314,7 @@ final class Client implements AutoCloseable {
       return driver.getDatabase(database).runCommand(session, command, BsonDocument.class);
     } catch (MongoIncompatibleDriverException e) {
       throw new IllegalArgumentException(
-          description + " is too old: Ledgerwatch needs release 6.0 or later", e);
+          description + " is too old: Ledgerwatch needs release 5.0 or later", e);
     } catch (MongoException e) {
       throw failure(e);
     }

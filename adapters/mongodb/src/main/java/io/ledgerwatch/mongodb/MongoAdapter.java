@@ -109,17 +109,19 @@ public final class MongoAdapter implements StoreAdapter {
   private static Store openSet(StoreSettings settings) {
     MongoOptions options = MongoOptions.of(settings);
     List<Client> members = Client.toMembers(settings, Client.QUICK);
-    return new BlockingStore(
-        members.stream().map(MongoMember::new).toList(),
-        new MongoWriter(Client.forLoad(settings), members, settings),
-        options.inFlight()) {
-      @Override
-      public Set<Promise> promises() {
-        return options.freshReads()
-            ? Set.of(Promise.SAME_POSITIONS, Promise.POSITION_IN_REPLY, Promise.FRESH_READS)
-            : super.promises();
-      }
-    };
+    Store set =
+        new BlockingStore(
+            members.stream().map(MongoMember::new).toList(),
+            new MongoWriter(Client.forLoad(settings), members, settings),
+            options.inFlight()) {
+          @Override
+          public Set<Promise> promises() {
+            return options.freshReads()
+                ? Set.of(Promise.SAME_POSITIONS, Promise.POSITION_IN_REPLY, Promise.FRESH_READS)
+                : super.promises();
+          }
+        };
+    return new WithStatements(set, members, settings.ingredients());
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 
 /**
@@ -24,7 +25,11 @@ final class MongoIngredients implements IngredientSupport {
   public void validate(StoreSettings settings) {
     SpelledCommands commands = new SpelledCommands(Client.rows(settings));
     for (Ingredient one : settings.ingredients()) {
-      one.requireNoQueries();
+      one.requireNoPicks();
+      if (one.kind() == Ingredient.Kind.STATEMENT && MongoOptions.of(settings).shards() > 0) {
+        throw new IllegalArgumentException(
+            "only the members of a replica set are asked statements");
+      }
       if (one.kind() == Ingredient.Kind.SPELLING) {
         commands.transfer(one, SAMPLE_LEGS, command -> requireOpenEnded(one, command));
       } else {
@@ -60,6 +65,7 @@ final class MongoIngredients implements IngredientSupport {
 
   private static Map<String, String> words(SpelledCommands commands, Slice slice) {
     Map<String, String> words = commands.words();
+    words.put("found", "[]");
     words.put("low", "NumberLong(\"" + slice.min() + "\")");
     words.put("high", "NumberLong(\"" + slice.max() + "\")");
     words.put("owner", SpelledCommands.escaped(slice.owner()));
@@ -75,14 +81,26 @@ final class MongoIngredients implements IngredientSupport {
         rehearse(commands, ingredient);
         return true;
       }
+      if (ingredient.kind() == Ingredient.Kind.STATEMENT) {
+        if (sharded) {
+          require("only the members of a replica set are asked statements");
+        }
+        return !WithStatements.ask(primary, ingredient).answers().isEmpty();
+      }
       Slice slice = sharded ? Slice.draw(primary, new SplittableRandom()) : new Slice(0, 1, "", "");
       UnaryOperator<BsonDocument> send =
           SpelledCommands.pausing(command -> primary.run(commands.takeDatabase(command), command));
-      for (String text : Blanks.fill(ingredient, words(commands, slice))) {
+      Map<String, String> words = words(commands, slice);
+      for (String text : ingredient.sql()) {
         try {
-          require(
-              SpelledCommands.error(
-                  send.apply(SpelledCommands.parse(ingredient, Ingredient.text(text)))));
+          String filled = Blanks.fill(ingredient, Ingredient.text(text), words);
+          BsonDocument reply = send.apply(SpelledCommands.parse(ingredient, filled));
+          require(SpelledCommands.error(reply));
+          words.put(
+              "found",
+              SpelledCommands.documents(reply)
+                  .map(BsonDocument::toJson)
+                  .collect(Collectors.joining(", ", "[", "]")));
         } catch (StoreException e) {
           if (!Ingredient.mayFail(text)) {
             throw e;

@@ -64,7 +64,7 @@ class MongoMember implements Member {
     }
     long term = hello.getDocument("lastWrite").getDocument("opTime").getNumber("t").longValue();
     // 6.0 serves no snapshot from before its last start.
-    String history = ReplicaSet.isSixZero(hello) ? life : table(life);
+    String history = ReplicaSet.isUpToSix(hello) ? life : table(life);
     return new CopyState(life, life + " " + term, history, 0, client.balances());
   }
 
@@ -112,7 +112,7 @@ class MongoMember implements Member {
     try {
       return get(version, names);
     } catch (StoreException e) {
-      if (Client.code(e) != Client.SNAPSHOT_DROPPED || !isSixZero(client)) {
+      if (Client.code(e) != Client.SNAPSHOT_DROPPED || !isUpToSix(client)) {
         throw e;
       }
       return dropped.recall(this, version, names);
@@ -130,9 +130,9 @@ class MongoMember implements Member {
     boolean history = purpose == Feed.Purpose.HISTORY;
     Client from = history ? client.patient() : client;
     MongoMember member = history ? new MongoMember(from, dropped) : this;
-    boolean sixZero = isSixZero(from);
+    boolean upToSix = isUpToSix(from);
     Feed stream = new ChangeFeed(from, member, after, history);
-    return sixZero ? new WithApplyOps(stream, new Oplog(from), member, after) : stream;
+    return upToSix ? new WithApplyOps(stream, new Oplog(from), member, after) : stream;
   }
 
   List<NamedRow> find(Client from, long version, BsonDocument filter, int limit) {
@@ -142,7 +142,7 @@ class MongoMember implements Member {
     return from.find(filter, limit, Client.snapshotAt(version)).rows();
   }
 
-  private static boolean isSixZero(Client member) {
-    return ReplicaSet.isSixZero(ReplicaSet.ask(member, "hello"));
+  private static boolean isUpToSix(Client member) {
+    return ReplicaSet.isUpToSix(ReplicaSet.ask(member, "hello"));
   }
 }

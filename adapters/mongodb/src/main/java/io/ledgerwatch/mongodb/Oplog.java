@@ -37,7 +37,7 @@ record Oplog(Client member) implements WithApplyOps.Entries, DroppedSnapshots.Lo
       }
       throw new IllegalArgumentException(
           member
-              + " is release 6.0, whose change streams leave out what applyOps writes, and this"
+              + " is release 6.0 or older, whose change streams leave out what applyOps writes, and this"
               + " user may not read the oplog; grant it {role: \"read\", db: \"local\"}",
           e);
     }

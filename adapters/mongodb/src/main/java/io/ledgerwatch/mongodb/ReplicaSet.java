@@ -18,7 +18,7 @@ import org.bson.BsonString;
 
 /** Direct connections to a plan's endpoints, and what the members say of themselves. */
 record ReplicaSet(StoreSettings settings, List<Client> members) implements AutoCloseable {
-  static final Release LOWEST = new Release(6, 0, 0);
+  static final Release LOWEST = new Release(5, 0, 0);
   private static final int WIRE_OF_6_0 = 17;
 
   static ReplicaSet of(StoreSettings settings, Duration limit) {
@@ -68,8 +68,8 @@ record ReplicaSet(StoreSettings settings, List<Client> members) implements AutoC
     return hello.getDocument("topologyVersion").getObjectId("processId").getValue().toHexString();
   }
 
-  static boolean isSixZero(BsonDocument hello) {
-    return hello.getNumber("maxWireVersion").intValue() == WIRE_OF_6_0;
+  static boolean isUpToSix(BsonDocument hello) {
+    return hello.getNumber("maxWireVersion").intValue() <= WIRE_OF_6_0;
   }
 
   static boolean says(BsonDocument hello, String flag) {
@@ -129,7 +129,7 @@ record ReplicaSet(StoreSettings settings, List<Client> members) implements AutoC
               throw new IllegalArgumentException(
                   member + " " + what + "; list the members of one replica set that hold data");
             });
-    if (isSixZero(hello)) {
+    if (isUpToSix(hello)) {
       new Oplog(member).requireReadable();
     }
     // The set's own id is told only to a monitor. Its name and hosts tell sets apart as well.

@@ -123,7 +123,7 @@ record SpelledCommands(MongoNamespace rows) {
         "moved", "NumberLong(\"" + Math.addExact(read.getOrDefault(name(id), 0L), change) + "\")");
   }
 
-  private static Stream<BsonDocument> documents(BsonDocument reply) {
+  static Stream<BsonDocument> documents(BsonDocument reply) {
     if (reply.isDocument("cursor")) {
       return Client.batch(reply.getDocument("cursor")).stream();
     }

@@ -1,7 +1,5 @@
 package io.ledgerwatch.sql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.ledgerwatch.api.BankStatement;
 import io.ledgerwatch.api.BankStatement.Answer;
 import io.ledgerwatch.api.BankStatement.Reply;
@@ -18,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
@@ -31,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * own, which is rolled back. Every entry of the statement that holds a query is one answer.
  */
 public final class SqlStatements {
-  private static final int SHOWN_CHARACTERS = 200;
-
   private final Dialect dialect;
   private final IngredientSql sql;
   private final Supplier<CompletableFuture<Snapshots.Snapshot>> snapshots;
@@ -129,8 +124,7 @@ public final class SqlStatements {
       if (Sql.script(connection, entry, row -> rows.add(text(row)))) {
         UnaryOperator<String> hider = KnownSecrets.ofProcess().hider();
         answers.add(
-            new Answer(
-                hider.apply(String.join("; ", sent)), shortened(hider.apply(rows.toString()))));
+            Answer.shortened(hider.apply(String.join("; ", sent)), hider.apply(rows.toString())));
         sent.clear();
       }
     }
@@ -143,14 +137,6 @@ public final class SqlStatements {
       values.add(Objects.requireNonNullElse(row.getString(column), "NULL"));
     }
     return values.toString();
-  }
-
-  private static String shortened(String rows) {
-    return rows.length() <= SHOWN_CHARACTERS
-        ? rows
-        : "%s... (hash %s)"
-            .formatted(
-                rows.substring(0, SHOWN_CHARACTERS), UUID.nameUUIDFromBytes(rows.getBytes(UTF_8)));
   }
 
   /** With fewer than two answers nothing was compared, which is no coverage. */

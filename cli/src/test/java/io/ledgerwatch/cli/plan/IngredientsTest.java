@@ -142,7 +142,7 @@ class IngredientsTest {
           etcd    | upkeep   | Defrag                  | names the unknown call Defrag
           mongodb | spelling | {commitTransaction: 1}  | ends its transaction
           mongodb | upkeep   | db.rows.drop()          | is no JSON object
-          mongodb | statement | {ping: 1}              | only a SQL store
+          etcd    | statement | Status                 | takes no statement
           """)
   void anAdapterRefusesStatementsThatItCannotRunSafely(
       String store, String kind, String statement, String cause) {
