@@ -23,6 +23,23 @@ class BundledIngredientsIT {
   }
 
   @Test
+  void transfersThatAKilledWorkerLeavesPreparedAreRolledBackAndSettled() throws Exception {
+    Program.assumeInstalled("mysql_migrate_keyring");
+    String kill = "faults=[{at='2s', action='kill', target='worker', for='1s'}]";
+    try (Run run =
+        Run.light(
+            dir,
+            "mysql.toml",
+            "store.options.two_phase=true",
+            "duration=6s",
+            "load.rate=0",
+            "pass.min_load=0",
+            kill)) {
+      assertThat(run.expectPass().at("/transfers/were_unknown").asLong()).isPositive();
+    }
+  }
+
+  @Test
   void everySpellingOfEtcdWorksAndKeepsTheBooks() throws Exception {
     Program.assumeInstalled("etcd");
     expectAllWork("etcd", Set.of(Kind.SPELLING));
@@ -31,7 +48,7 @@ class BundledIngredientsIT {
   @Test
   void everySpellingOfMongodbWorksUnderEveryShapeAndKeepsTheBooks() throws Exception {
     Program.assumeInstalled("mongod");
-    expectAllWork("mongodb", Set.of(Kind.SPELLING, Kind.SHAPE));
+    expectAllWork("mongodb", Set.of(Kind.SPELLING, Kind.SHAPE, Kind.STATEMENT));
   }
 
   @Test
