@@ -50,7 +50,7 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOu
     }
     boolean small = accounts <= 200_000 && rate > 0 && rate <= SMALL_RATE;
     int forRows = small ? 1 : Math.max(2, each(accounts, hosts == 0 ? 10_000_000 : 5_000_000));
-    int forOneMachine = fillsOneMachine() ? 3 : 0;
+    int forOneMachine = fillsOneMachine() ? 4 : 0;
     // Four copies of each give the storage nodes a little under a third of a fleet.
     int forFleet = scalesOut ? Math.min(MOST_SHARDS_FOR_SPEED, (hosts + 6) / 14) : 0;
     return Math.max(forRows, Math.max(forOneMachine, forFleet));

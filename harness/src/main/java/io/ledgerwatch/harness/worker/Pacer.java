@@ -27,6 +27,9 @@ final class Pacer {
    */
   private static final int WORTHWHILE_ROUND = 128;
 
+  /** Each step takes a round whole, so a larger one would only be open to conflicts for longer. */
+  private static final int LARGEST_ROUND = 8192;
+
   private static final long MIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(35);
   private static final long MAX_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -229,7 +232,7 @@ final class Pacer {
   }
 
   private int largestRound() {
-    return limit.round(mostOwed());
+    return Math.min(LARGEST_ROUND, limit.round(mostOwed()));
   }
 
   private double mostOwed() {

@@ -134,9 +134,10 @@ public record Acknowledged(
 
     Acknowledged build() {
       BigInteger sum = carried.add(BigInteger.valueOf(amount));
-      Long[] sequences = new Long[(end - first) / 2];
+      long[] sequences = new long[(end - first) / 2];
       Arrays.setAll(sequences, i -> latest[first + 2 * i]);
-      return new Acknowledged(transfers, sum, highest, earliest, List.of(sequences));
+      return new Acknowledged(
+          transfers, sum, highest, earliest, new ListView<>(sequences.length, i -> sequences[i]));
     }
   }
 }

@@ -1,7 +1,7 @@
 package io.ledgerwatch.harness.log.format;
 
+import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.audit.Receipt;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -66,9 +66,7 @@ final class OpenIntents {
 
   Receipt get(long sequence) {
     int at = at(sequence);
-    return ring[at] == NOT_PLAIN
-        ? others.get(sequence)
-        : new Receipt(sequence, ring[at + 1], ring[at + 2], ring[at]);
+    return ring[at] == NOT_PLAIN ? others.get(sequence) : plain(sequence, ring, at);
   }
 
   /** The money that an open intent moves. */
@@ -87,14 +85,28 @@ final class OpenIntents {
     }
   }
 
+  /** A cursor keeps this list for seconds, so it too is of numbers where it can be. */
   List<Receipt> all() {
-    List<Receipt> all = new ArrayList<>();
+    Longs found = new Longs((int) (next - first));
     for (long sequence = first; sequence < next; sequence++) {
       if (has(sequence)) {
-        all.add(get(sequence));
+        found.add(sequence);
       }
     }
-    return all;
+    long[] sequences = found.toArray();
+    if (!others.isEmpty()) {
+      return Arrays.stream(sequences).mapToObj(this::get).toList();
+    }
+    long[] words = new long[WORDS * sequences.length];
+    for (int i = 0; i < sequences.length; i++) {
+      System.arraycopy(ring, at(sequences[i]), words, WORDS * i, WORDS);
+    }
+
+    return new ListView<>(sequences.length, i -> plain(sequences[i], words, WORDS * i));
+  }
+
+  private static Receipt plain(long sequence, long[] words, int at) {
+    return new Receipt(sequence, words[at + 1], words[at + 2], words[at]);
   }
 
   private int append() {
