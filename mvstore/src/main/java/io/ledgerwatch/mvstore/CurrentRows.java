@@ -116,13 +116,26 @@ final class CurrentRows {
     }
   }
 
-  /** The same for several rows, and much quicker for each. */
-  void addTo(Values column, int[] rows, int size) {
+  /**
+   * The same for several rows, and much quicker for each. It stops once the column is so long, and
+   * returns the index that it stopped at.
+   */
+  int addTo(Values column, int[] rows, int from, int to, int mostBytes) {
     int used = column.byteCount();
-    int first = column.extend(size, totalLength(rows, size));
-    byte[] text = column.array();
-    int[] ends = column.ends();
-    for (int i = 0; i < size; i++) {
+    int end = from;
+    int total = used;
+    for (; end < to && total < mostBytes; end++) {
+      int length = length(value(rows[end]));
+      total += length & ~(length >> 31);
+    }
+    int first = column.extend(end - from, total - used);
+    copy(rows, from, end, column.array(), used, column.ends(), first - from);
+    return end;
+  }
+
+  private void copy(int[] rows, int from, int to, byte[] text, int start, int[] ends, int first) {
+    int used = start;
+    for (int i = from; i < to; i++) {
       long value = value(rows[i]);
       int length = length(value);
       if ((value & LONG) == 0) {
@@ -154,15 +167,6 @@ final class CurrentRows {
       sum += (value & LONG) == 0 ? 0 : texts[page(rows[i])][offset(value)];
     }
     return sum;
-  }
-
-  private int totalLength(int[] rows, int size) {
-    long total = 0;
-    for (int i = 0; i < size; i++) {
-      int length = length(value(rows[i]));
-      total += length & ~(length >> 31);
-    }
-    return Math.toIntExact(total);
   }
 
   private void setLong(int row, byte[] source, int offset, int length) {

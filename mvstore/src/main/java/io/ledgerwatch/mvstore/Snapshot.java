@@ -62,10 +62,8 @@ final class Snapshot {
       int count = Math.min(BATCH, wanted.size() - from);
       System.arraycopy(wanted.array(), from, keys, 0, count);
       pages.fetch(keys, 0, count, numbers);
-      if (goBack(count) == 0) {
-        rows.addTo(values, numbers, count);
-      } else {
-        addValues(values, count, Integer.MAX_VALUE);
+      if (addValues(values, count, Table.MOST_READ_BYTES) < count) {
+        throw Table.tooLong();
       }
     }
     return new Rows(version, wanted, values);
@@ -84,7 +82,6 @@ final class Snapshot {
         count = take(run, count);
         key = run.to();
       }
-      goBack(count);
       int first = values.size();
       int added = addValues(values, count, Table.PAGE_BYTES);
       addPresent(found, values, first);
@@ -132,7 +129,7 @@ final class Snapshot {
   private int findChanged(int count) {
     int later = 0;
     for (int row = 0; row < count; row++) {
-      earliest[row] = ChangeLog.NONE;
+
       changed[later] = row;
       later += (int) ((version - rows.writtenAt(numbers[row])) >>> 63);
     }
@@ -174,16 +171,17 @@ final class Snapshot {
 
   /** Adds an entry for each row in hand until the column is so long, and returns how many. */
   private int addValues(Values values, int count, int mostBytes) {
+    int later = goBack(count);
     int row = 0;
-    for (; row < count && values.byteCount() < mostBytes; row++) {
-      long position = earliest[row];
-      if (position == ChangeLog.NONE) {
-        rows.addTo(values, numbers[row]);
-      } else {
-        logs[ChangeLog.tableOfPosition(position)].addBefore(position, values);
+    for (int i = 0; i < later; i++) {
+      row = row == changed[i] ? row : rows.addTo(values, numbers, row, changed[i], mostBytes);
+      if (values.byteCount() >= mostBytes) {
+        return row;
       }
+      long position = earliest[row++];
+      logs[ChangeLog.tableOfPosition(position)].addBefore(position, values);
     }
-    return row;
+    return rows.addTo(values, numbers, row, count, mostBytes);
   }
 
   /** Takes the absent ones out of the entries just added, and adds the keys of the others. */

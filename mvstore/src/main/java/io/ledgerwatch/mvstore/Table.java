@@ -7,6 +7,7 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreException.Kind;
 import io.ledgerwatch.api.Values;
+import io.ledgerwatch.wire.Network;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -26,6 +27,9 @@ public final class Table {
 
   static final int PAGE_BYTES = 1 << 20;
   static final int PAGE_STEPS = 1 << 16;
+
+  /** A read of given keys has no pages, and no reply could carry more than this. */
+  static final int MOST_READ_BYTES = 2 * Network.MAX_BODY_BYTES;
 
   private final ChangeLog[] logs =
       IntStream.range(0, ChangeLog.TABLES).mapToObj(ChangeLog::new).toArray(ChangeLog[]::new);
@@ -220,7 +224,9 @@ public final class Table {
     for (int from = 0; from < keys.size(); from += PREFETCHED_ROWS) {
       int to = Math.min(keys.size(), from + PREFETCHED_ROWS);
       pages.fetch(keys.array(), from, to, fetched);
-      rows.addTo(values, fetched, to - from);
+      if (rows.addTo(values, fetched, 0, to - from, MOST_READ_BYTES) < to - from) {
+        throw tooLong();
+      }
       int first = writtenAt.extend(to - from);
       long[] versions = writtenAt.array();
       for (int i = 0; i < to - from; i++) {
@@ -263,6 +269,10 @@ public final class Table {
       KeyRange range, ChangesPage.Mark from, long through, EncodedChanges page) {
     checkRead(from.after(), through);
     return new ChangesPage(pages, range, page.clear(), chosen).list(logs, from, through);
+  }
+
+  static StoreException tooLong() {
+    return new StoreException(Kind.UNAVAILABLE, "the rows asked for do not fit in one answer");
   }
 
   private void checkWrite(long version) {

@@ -14,6 +14,7 @@ import io.ledgerwatch.wire.Out;
 import io.ledgerwatch.wire.ThreadLoop;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -21,8 +22,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers reads of a table on the loop that owns it. Every request starts with the position or the
@@ -34,6 +37,7 @@ final class TableService {
   private static final Set<Method> SCANS =
       Set.of(TableCalls.SCAN, TableCalls.SUM, TableCalls.IMAGE);
   private static final int MAX_REQUESTS = 8192;
+  private static final long SUMMING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long WRITER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Network network;
@@ -57,7 +61,7 @@ final class TableService {
   private long readForWritingUntil;
 
   private record Request(
-      long version, boolean scans, Supplier<Out> answer, CompletableFuture<Out> reply) {}
+      long version, boolean scans, Supplier<@Nullable Out> answer, CompletableFuture<Out> reply) {}
 
   /** Works out the reply to a request, once the table has its version or the wait is over. */
   interface Answer {
@@ -78,7 +82,7 @@ final class TableService {
     serve(TableCalls.LATEST, (version, request) -> latest(version, request));
     serve(TableCalls.READ, this::versionAt, this::read);
     serve(TableCalls.SCAN, this::versionAt, this::scan);
-    serve(TableCalls.SUM, this::versionAt, this::sum);
+    serveInSteps(TableCalls.SUM, this::versionAt, Summing::new);
     serve(TableCalls.CHANGES, this::versionAt, this::changes);
   }
 
@@ -103,22 +107,29 @@ final class TableService {
   }
 
   private void serve(Method method, LongUnaryOperator needed, Answer answer) {
+    serveInSteps(method, needed, (asked, request) -> () -> answer.to(asked, request));
+  }
+
+  /** A scan may give null for an answer, and is then asked again when its turn comes. */
+  private void serveInSteps(
+      Method method,
+      LongUnaryOperator needed,
+      BiFunction<Long, In, Supplier<@Nullable Out>> steps) {
     network.serve(
         method,
         (caller, body) -> {
           long asked = body.unsigned();
+          Supplier<@Nullable Out> answer = steps.apply(asked, body);
           if (!slots.tryAcquire()) {
             throw TableCalls.refusal(unavailable("has too many requests"));
           }
           CompletableFuture<Out> reply = new CompletableFuture<>();
+          reply.whenComplete((out, failure) -> slots.release());
           loop.execute(
               () ->
                   admit(
                       new Request(
-                          needed.applyAsLong(asked),
-                          SCANS.contains(method),
-                          () -> answer.to(asked, body),
-                          reply)));
+                          needed.applyAsLong(asked), SCANS.contains(method), answer, reply)));
           return reply;
         });
   }
@@ -137,7 +148,7 @@ final class TableService {
         TableCalls.VERSION_WAIT,
         () -> {
           if (waiting.remove(request)) {
-            answer(request);
+            begin(request);
           }
         });
   }
@@ -151,20 +162,23 @@ final class TableService {
   }
 
   private void scanNext() {
-    answer(scans.element());
+    Request request = scans.element();
+    answer(request);
     scans.remove();
+    if (!request.reply().isDone()) {
+      scans.add(request);
+    }
     if (!scans.isEmpty()) {
       loop.executeLast(this::scanNext);
     }
   }
 
   private void answer(Request request) {
-    slots.release();
     try {
       if (!isReady()) {
         throw unavailable("is catching up");
       }
-      request.reply().complete(request.answer().get());
+      Optional.ofNullable(request.answer().get()).ifPresent(request.reply()::complete);
     } catch (StoreException refused) {
       request.reply().completeExceptionally(TableCalls.refusal(refused));
     } catch (IndexOutOfBoundsException | IllegalArgumentException | ArithmeticException malformed) {
@@ -252,10 +266,35 @@ final class TableService {
     return out;
   }
 
-  private Out sum(long position, In request) {
-    Table.Scanned page = table.scan(readable(position), TableCalls.range(request), keys, values);
-    RowSum sum = owner.sum(page.rows());
-    return reply(32).unsigned(page.nextKey()).unsigned(sum.rows()).signed(sum.sum());
+  /**
+   * Sums page after page, and answers at the end of its range, or when the caller needs a sign of
+   * life.
+   */
+  private final class Summing implements Supplier<@Nullable Out> {
+    private final long position;
+    private final long answerAt = loop.nanoTime() + SUMMING_NANOS;
+    private KeyRange left;
+    private RowSum sum = RowSum.ZERO;
+    private long branch = -1;
+
+    Summing(long position, In request) {
+      this.position = position;
+      left = TableCalls.range(request);
+    }
+
+    @Override
+    public @Nullable Out get() {
+      if (branch >= 0 && branch != owner.numbering().branch()) {
+        throw unavailable("changed its history during the sum");
+      }
+      branch = owner.numbering().branch();
+      Table.Scanned page = table.scan(readable(position), left, keys, values);
+      sum = sum.plus(owner.sum(page.rows()));
+      left = new KeyRange(page.nextKey(), left.to());
+      return left.from() < left.to() && loop.nanoTime() - answerAt < 0
+          ? null
+          : reply(32).unsigned(left.from()).unsigned(sum.rows()).signed(sum.sum());
+    }
   }
 
   /** The first page is asked for by position, and each later one by the mark that came before. */
