@@ -48,6 +48,11 @@ public final class KafkaAdapter implements StoreAdapter {
   }
 
   @Override
+  public boolean takesHolds() {
+    return true;
+  }
+
+  @Override
   public List<String> claim(StoreSettings settings, Needs needs) {
     throw onlyAFollower();
   }

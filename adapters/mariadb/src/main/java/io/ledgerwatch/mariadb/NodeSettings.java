@@ -88,6 +88,10 @@ record NodeSettings(
   /** Refuses a node that cannot be audited, and gives the warnings for one that can. */
   List<String> check(StoreAdapter.Needs needs) {
     requireAsPlanned();
+    if (needs.reads() && get("group_replication_single_primary_mode").equals("OFF")) {
+      throw new IllegalArgumentException(
+          "load.shared_limits needs serializable transactions, which a group with several primaries does not give");
+    }
     Release lowest = product().either(new Release(10, 11, 0), new Release(8, 4, 0));
     JournalVariant.advising(
         () -> Release.in(get("version")).ifPresent(release -> release.require(lowest, endpoint)));

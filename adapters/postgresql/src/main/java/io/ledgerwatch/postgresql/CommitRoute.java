@@ -1,5 +1,7 @@
 package io.ledgerwatch.postgresql;
 
+import java.util.Map;
+
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Style;
@@ -89,14 +91,16 @@ final class CommitRoute implements AutoCloseable {
     }
     long deadline = System.nanoTime() + MAX_WAIT.toNanos();
     int size = tripSize(batch);
-    List<SpelledTransfer> spelled = spellings.transfersOf(batch);
+    Map<Integer, SpelledTransfer> spelled = spellings.transfersOf(batch);
     // A spelled transfer adds differences, so it need not follow the one that it is chained to.
     // Sent side by side, transfers on one account really meet in the server.
     Stream<IntSupplier> trips =
-        spelled.isEmpty()
-            ? BatchSplitter.of(batch, size).stream()
-                .map(group -> () -> send(batch, group, size, deadline, answers))
-            : spelled.stream().map(one -> () -> send(one, answers));
+        Stream.concat(
+            BatchSplitter.of(batch, size).stream()
+                .map(group -> group.stream().filter(one -> !spelled.containsKey(one)).toList())
+                .filter(group -> !group.isEmpty())
+                .<IntSupplier>map(group -> () -> send(batch, group, size, deadline, answers)),
+            spelled.values().stream().map(one -> () -> send(one, answers)));
     return CompletableFuture.allOf(trips.map(commits::run).toArray(CompletableFuture<?>[]::new))
         .handle((done, failure) -> answers);
   }

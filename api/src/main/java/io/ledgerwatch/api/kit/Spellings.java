@@ -1,5 +1,7 @@
 package io.ledgerwatch.api.kit;
 
+import java.util.TreeMap;
+
 import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.api.IngredientSupport.Count;
 import io.ledgerwatch.api.StoreException;
@@ -31,14 +33,13 @@ public final class Spellings {
     return all.isEmpty() ? Optional.empty() : SpelledTransfer.of(batch, transaction);
   }
 
-  /** Empty if the run has no spelling, or if the batch holds anything but transfers. */
-  public List<SpelledTransfer> transfersOf(Transactions batch) {
-    List<SpelledTransfer> transfers =
-        IntStream.range(0, all.isEmpty() ? 0 : batch.size())
-            .boxed()
-            .flatMap(transaction -> SpelledTransfer.of(batch, transaction).stream())
-            .toList();
-    return transfers.size() == batch.size() ? transfers : List.of();
+  /** Those of a batch's transactions that have a {@link #transferOf}, by their numbers, in order. */
+  public Map<Integer, SpelledTransfer> transfersOf(Transactions batch) {
+    Map<Integer, SpelledTransfer> transfers = new TreeMap<>();
+    for (int transaction = 0; transaction < batch.size(); transaction++) {
+      transferOf(batch, transaction).ifPresent(one -> transfers.put(one.transaction(), one));
+    }
+    return transfers;
   }
 
   /** Sends one transfer with the spelling whose turn it is, and counts how that has ended. */

@@ -119,7 +119,7 @@ public final class Audit {
     auditors.tallyApart(areas::of);
     lists = new ListAudit(layout, areas);
     doubts = new DoubtAudit(scope, auditors, windows, keeper);
-    limits = new LimitAudit(spec.bank(), layout, windows, keeper);
+    limits = new LimitAudit(spec.bank(), layout, windows, keeper, loop::nanoTime);
     shares = new Workload(spec.bank()).shares();
     paths = new PathAudit(scope, store, keeper);
     PartAudit parts = new PartAudit(windows, this::advance);

@@ -1,5 +1,9 @@
 package io.ledgerwatch.harness.check;
 
+import java.util.function.LongSupplier;
+
+import java.time.Duration;
+
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Reason;
@@ -38,6 +42,9 @@ final class LimitAudit {
           .thenComparingLong(MixTally.Placed::stream)
           .thenComparingLong(MixTally.Placed::sequence);
 
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(15).toNanos();
+
+  private final LongSupplier nanoTime;
   private final HoldPool holds;
   private final Workload workload;
   private final boolean wanted;
@@ -48,7 +55,8 @@ final class LimitAudit {
   /** An operation on a hold, and the member and heartbeats of the history that showed it. */
   private record Shown(Transfer operation, String member, Window after, Window through) {}
 
-  LimitAudit(Bank bank, Layout layout, Windows windows, FactKeeper keeper) {
+  LimitAudit(Bank bank, Layout layout, Windows windows, FactKeeper keeper, LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
     holds = bank.holds();
     workload = new Workload(bank);
     wanted = bank.terms().mix().sharedLimits();
@@ -75,7 +83,9 @@ final class LimitAudit {
       }
       return true;
     }
-    List<LimitExhibit> breach = firstBreach(all, end).stream().toList();
+    // The first member may yet show the commit, and then it can be named.
+    boolean waits = !last && nanoTime.getAsLong() - firstUnplaced(all, end).markedAt < PATIENCE_NANOS;
+    List<LimitExhibit> breach = firstBreach(all, end).filter(one -> one.exact() || !waits).stream().toList();
     if (!breach.isEmpty()) {
       String step = "Followed both holds of each shared limit through every commit.";
       keeper.file(breach, Check.LIMIT, keeper.now(), List.of(step));
@@ -100,6 +110,14 @@ final class LimitAudit {
       }
     }
     return reached;
+  }
+
+  private Window firstUnplaced(List<Shown> all, Window end) {
+    return all.stream()
+        .filter(one -> !layout.hasMembersPositions(one.member))
+        .map(Shown::through)
+        .findFirst()
+        .orElse(end);
   }
 
   private boolean shows(String member, Window after, Window through) {

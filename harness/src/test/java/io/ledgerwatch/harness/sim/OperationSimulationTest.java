@@ -88,6 +88,7 @@ class OperationSimulationTest {
   void writeSkewIsNamedAtTheCommitThatBrokeTheLimit() {
     assertThat(Schedules.requireAllHold(20, withHistory(Skewed::new)))
         .containsKeys("broken limit named", "proven first", "replayed", "new leader");
+    Schedules.requireStillHold(withHistory(Skewed::new), 106);
   }
 
   @Test
