@@ -51,17 +51,23 @@ public final class Sink {
     }
   }
 
-  /** A run deletes no rows, so inserts and updates are all that this example handles. */
+  /** A run deletes rows only with load.holds. A tombstone follows each deletion, and is null. */
   private static void write(Connection target, Struct change) {
+    if (change == null) {
+      return;
+    }
     Struct row = change.getStruct("after");
     String table = change.getStruct("source").getString("table");
     String column = table.equals("account") ? "balance" : "body";
     String upsert =
         "INSERT INTO ledgerwatch.%s VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET %s = excluded.%2$s"
             .formatted(table, column);
-    try (PreparedStatement statement = target.prepareStatement(upsert)) {
-      statement.setObject(1, row.get("id"));
-      statement.setObject(2, row.get(column));
+    String delete = "DELETE FROM ledgerwatch.%s WHERE id = ?".formatted(table);
+    try (PreparedStatement statement = target.prepareStatement(row == null ? delete : upsert)) {
+      statement.setObject(1, (row == null ? change.getStruct("before") : row).get("id"));
+      if (row != null) {
+        statement.setObject(2, row.get(column));
+      }
       statement.execute();
     } catch (SQLException e) {
       throw new IllegalStateException(e);

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param id the idempotency key. A repeat has all the arguments of its original
  * @param fee 0 in a run without fees, whose function takes no {@code feeAccount} and no {@code fee}
  * @param original null unless this is a repeat
+ * @param call if it is not null, it is made in place of {@code transfer}. Only an adapter that
+ *     {@link StoreAdapter#takesHolds} gets one
  */
 public record Payment(
     String id,
@@ -23,7 +25,25 @@ public record Payment(
     long amount,
     long feeAccount,
     long fee,
-    @Nullable Original original) {
+    @Nullable Original original,
+    @Nullable LedgerCall call) {
+
+  /** A call of {@code transfer}. */
+  public Payment(
+      String id,
+      long source,
+      long target,
+      long amount,
+      long feeAccount,
+      long fee,
+      @Nullable Original original) {
+    this(id, source, target, amount, feeAccount, fee, original, null);
+  }
+
+  /** A call of another function. */
+  public Payment(String id, LedgerCall call, @Nullable Original original) {
+    this(id, 0, 0, 0, 0, 0, original, call);
+  }
 
   /**
    * A slot that holds this value only if the payment that is repeated has committed. Without that

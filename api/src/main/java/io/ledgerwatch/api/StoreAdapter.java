@@ -26,7 +26,8 @@ public interface StoreAdapter {
 
   /**
    * Whether transfers may insert and delete rows among the accounts, as {@code load.holds} has them
-   * do. Such a write is conditional in every style. A follower's adapter is asked too.
+   * do. Such a write is conditional in every style. If it {@link #takesPayments}, it must make each
+   * {@link LedgerCall}. A follower's adapter is asked too.
    */
   default boolean takesHolds() {
     return false;
@@ -205,7 +206,8 @@ public interface StoreAdapter {
    * @param workerNodes how many processes write, each with connections of its own
    * @param auditors how many processes read every copy
    * @param fees whether each transfer also pays a fee to a third account
-   * @param rows the most that one transaction reads and writes, with its receipt
+   * @param legs the most that a payment without a fee has
+   * @param currencies an account's currency is its number modulo this
    * @param holds whether transfers insert and delete rows, which count among the {@code accounts}
    * @param reads whether they depend on rows that they do not write
    */
@@ -217,7 +219,8 @@ public interface StoreAdapter {
       int workerNodes,
       int auditors,
       boolean fees,
-      int rows,
+      int legs,
+      int currencies,
       boolean holds,
       boolean reads) {
     /** With transfers between accounts alone. */
@@ -229,17 +232,7 @@ public interface StoreAdapter {
         int workerNodes,
         int auditors,
         boolean fees) {
-      this(
-          accounts,
-          rate,
-          duration,
-          history,
-          workerNodes,
-          auditors,
-          fees,
-          fees ? 4 : 3,
-          false,
-          false);
+      this(accounts, rate, duration, history, workerNodes, auditors, fees, 2, 1, false, false);
     }
 
     /** With no fees. */
@@ -258,9 +251,24 @@ public interface StoreAdapter {
       this(accounts, rate, duration, history, 1, 1);
     }
 
+    /** The most rows that one transaction reads and writes, with its receipt. */
+    public int rows() {
+      return 1 + Math.max(legs, fees || reads ? 3 : 0);
+    }
+
     public Needs withAccounts(long other) {
       return new Needs(
-          other, rate, duration, history, workerNodes, auditors, fees, rows, holds, reads);
+          other,
+          rate,
+          duration,
+          history,
+          workerNodes,
+          auditors,
+          fees,
+          legs,
+          currencies,
+          holds,
+          reads);
     }
   }
 }

@@ -185,7 +185,9 @@ abstract class BinlogAdapter implements StoreAdapter {
                   DDL_LIMIT,
                   connection -> {
                     node.requireReplicated(connection, database, nodes);
-                    if (needs.holds() && !new Grants(database).hasOnTheRun(connection, "DELETE")) {
+                    if (needs.holds()
+                        && setup.isEmpty()
+                        && !new Grants(database).hasOnTheRun(connection, "DELETE")) {
                       throw new IllegalArgumentException(
                           "load.holds deletes rows, so the login needs GRANT DELETE ON %s.*"
                               .formatted(database.quoted()));

@@ -2,6 +2,7 @@ package io.ledgerwatch.mariadb;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.LedgerCall;
 import io.ledgerwatch.api.Payment;
 import io.ledgerwatch.api.StoreAdapter.Needs;
 import io.ledgerwatch.api.Style;
@@ -159,6 +160,9 @@ record MariaSetup(Database database, Script script) {
     }
     if (style == Style.CUSTOM) {
       pay(connection, statements, needs.fees());
+      for (LedgerCall call : LedgerCall.trials(needs)) {
+        call(connection, statements, call);
+      }
     } else {
       move(connection);
     }
@@ -231,6 +235,18 @@ record MariaSetup(Database database, Script script) {
   }
 
   /** An error that is not in the code may be the ledger's answer to these made-up amounts. */
+  private void call(Connection connection, Statements statements, LedgerCall call)
+      throws SQLException {
+    Payment payment = new Payment("rehearsal-" + call.function().label(), call, null);
+    try {
+      Sql.execute(connection, statements.pay(payment).toList().get(0).sql());
+    } catch (SQLException e) {
+      if (String.valueOf(e.getSQLState()).startsWith("42")) {
+        throw script.refusal(said(connection, e) + "; " + call.function().need());
+      }
+    }
+  }
+
   private void pay(Connection connection, Statements statements, boolean fees) throws SQLException {
     String returns =
         "SELECT data_type FROM information_schema.routines WHERE routine_schema = ? AND routine_name = 'transfer' AND routine_type = 'FUNCTION'";

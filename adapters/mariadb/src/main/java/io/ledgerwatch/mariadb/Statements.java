@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.LedgerCall;
 import io.ledgerwatch.api.Payment;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
@@ -74,18 +75,34 @@ record Statements(Database database, Style style) {
   }
 
   Stream<Step> pay(Payment payment) {
+    LedgerCall other = payment.call();
     String call =
-        "%s.transfer(_utf8mb4 x'%s', %d, %d, %d%s)"
+        "%s.%s(_utf8mb4 x'%s', %s)"
             .formatted(
                 database.quoted(),
+                other == null ? "transfer" : other.function().label(),
                 HexFormat.of().formatHex(payment.id().getBytes(UTF_8)),
-                payment.source(),
-                payment.target(),
-                payment.amount(),
-                payment.fee() == 0 ? "" : ", " + payment.feeAccount() + ", " + payment.fee());
+                other == null ? arguments(payment) : arguments(other));
     Stream<String> original = Stream.ofNullable(payment.original()).map(this::hasCommitted);
     return Stream.concat(Stream.of(call), original)
         .map(condition -> new Step(ASK + condition, true));
+  }
+
+  private static String arguments(Payment payment) {
+    String fee = payment.fee() == 0 ? "" : ", " + payment.feeAccount() + ", " + payment.fee();
+    return payment.source() + ", " + payment.target() + ", " + payment.amount() + fee;
+  }
+
+  /** A list is passed as a JSON array. */
+  private static String arguments(LedgerCall call) {
+    if (call.function() == LedgerCall.Function.PAY) {
+      return "'" + call.accounts() + "', '" + call.amounts() + "'";
+    }
+    return Stream.concat(
+            call.accounts().stream()
+                .map(one -> one == LedgerCall.NO_ACCOUNT ? "NULL" : one.toString()),
+            call.amounts().stream().map(String::valueOf))
+        .collect(Collectors.joining(", "));
   }
 
   /**

@@ -1,7 +1,5 @@
 package io.ledgerwatch.postgresql;
 
-import java.util.Map;
-
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Style;
@@ -24,6 +22,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

@@ -77,6 +77,7 @@ public final class PostgresAdapter implements StoreAdapter {
       throw new IllegalArgumentException("store.prefix: PostgreSQL reserves names that start pg_");
     }
     layout.columns().requireFor(settings.style());
+    layout.columns().requireCodesFor(needs.currencies());
     PostgresSetup.of(layout);
     JournalOptions.of(options.all()).requireAmong(settings.endpoints());
     if (settings.owned()) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Commits.Status;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.LedgerCall;
 import io.ledgerwatch.api.Payment;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.PSQLWarning;
@@ -50,8 +52,8 @@ final class RoundTrip {
   /** The classes of errors that may come from a pooler, or after a commit. */
   private static final Pattern DOUBTFUL = Pattern.compile("(08|53|57|58|XX)...|40003");
 
-  /** Beside its writes, a transaction may have a step to enter, five to pay, and one to read. */
-  private static final int OTHER_STEPS = 7;
+  /** Beside its writes, a transaction may have a step to enter, 18 to pay, and one to read. */
+  private static final int OTHER_STEPS = 20;
 
   private final List<Integer> transactions;
   private final boolean guest;
@@ -213,11 +215,17 @@ final class RoundTrip {
   }
 
   private void pay(Payment payment) {
-    for (long number :
-        new long[] {
-          payment.source(), payment.target(), payment.amount(), payment.feeAccount(), payment.fee()
-        }) {
-      step(Write.PAY, number, null, payment.id());
+    LedgerCall call = payment.call();
+    if (call == null) {
+      LongStream.of(
+              payment.source(),
+              payment.target(),
+              payment.amount(),
+              payment.feeAccount(),
+              payment.fee())
+          .forEach(number -> step(Write.PAY, number, null, payment.id()));
+    } else {
+      Write.ids(call).forEach(id -> step(Write.CALL, id, call.function().label(), payment.id()));
     }
     Payment.Original original = payment.original();
     if (original != null) {

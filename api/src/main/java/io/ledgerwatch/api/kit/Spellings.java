@@ -1,7 +1,5 @@
 package io.ledgerwatch.api.kit;
 
-import java.util.TreeMap;
-
 import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.api.IngredientSupport.Count;
 import io.ledgerwatch.api.StoreException;
@@ -9,10 +7,10 @@ import io.ledgerwatch.api.Transactions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** A run's spellings, among which transfers take turns. Any thread may call it. */
 public final class Spellings {
@@ -33,7 +31,9 @@ public final class Spellings {
     return all.isEmpty() ? Optional.empty() : SpelledTransfer.of(batch, transaction);
   }
 
-  /** Those of a batch's transactions that have a {@link #transferOf}, by their numbers, in order. */
+  /**
+   * Those of a batch's transactions that have a {@link #transferOf}, by their numbers, in order.
+   */
   public Map<Integer, SpelledTransfer> transfersOf(Transactions batch) {
     Map<Integer, SpelledTransfer> transfers = new TreeMap<>();
     for (int transaction = 0; transaction < batch.size(); transaction++) {

@@ -63,7 +63,7 @@ public record MixTally(Map<Long, Long> kinds, Set<Placed> limited, long present)
     }
 
     void addReceipt(Receipt receipt, long stream, long position) {
-      if (counts) {
+      if (counts && !receipt.repeats()) {
         kinds[OperationKind.of(bank, receipt).ordinal()]++;
         if (holds.sharesALimit(holds.of(receipt))) {
           limited.add(new Placed(position, stream, receipt.sequence()));

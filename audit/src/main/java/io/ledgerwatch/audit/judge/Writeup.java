@@ -170,8 +170,9 @@ final class Writeup {
             anomaly.accounts().stream().map(Finding.Account::account),
             anomaly.transfers().stream().map(holds::of));
     return named.anyMatch(holds::has)
-        ? "Accounts from %d up are holds, and a hold that has 0 has no row."
-            .formatted(holds.keys().from())
+        ? "Accounts from %d up are holds%s."
+            .formatted(
+                holds.keys().from(), holds.comeAndGo() ? ", and a hold that has 0 has no row" : "")
         : "";
   }
 

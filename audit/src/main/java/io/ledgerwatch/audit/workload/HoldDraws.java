@@ -53,7 +53,9 @@ record HoldDraws(HoldPool holds, double share) {
       return ending(sequence, hold, second ^ Draws.coin(random, CAPTURES));
     }
     long own = second ? holds.partner(hold) : hold;
-    return placing(sequence, holds.sharesALimit(hold) ? own : hold, holds.payer(own));
+    long placed = holds.sharesALimit(hold) ? own : hold;
+    // A team's ledger knows who placed a hold, and its void must pay the account that is drawn.
+    return placing(sequence, placed, holds.payer(holds.comeAndGo() ? own : placed));
   }
 
   private Receipt placing(long sequence, long hold, long payer) {
@@ -66,7 +68,7 @@ record HoldDraws(HoldPool holds, double share) {
   }
 
   private long among(int first, long random) {
-    return holds.bank().accounts() + Draws.below(first, random, HOLD);
+    return holds.numbered((int) Draws.below(first, random, HOLD));
   }
 
   private static long ofRivals(long streamKey, long sequence) {

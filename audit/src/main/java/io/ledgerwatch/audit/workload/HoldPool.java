@@ -9,8 +9,11 @@ import io.ledgerwatch.audit.Hash;
  *
  * <p>Their keys are a pool of fixed size just above the accounts, so nothing piles up. An operation
  * is drawn without a look at the store, so a hold's amount and parties follow from its key. Two
- * neighbours are <i>partners</i>: they have one amount, and each one's payer is the other's payee.
- * So captures do not drain the payers, however long a run is.
+ * neighbours of one currency are <i>partners</i>: they have one amount, and each one's payer is the
+ * other's payee. So captures do not drain the payers, however long a run is.
+ *
+ * <p>In a team's own ledger a hold's row is a lasting escrow account, and the ledger's functions
+ * keep the hold itself in tables of their own.
  */
 public record HoldPool(Bank bank) {
   /** The first so many are those that rivals are drawn for, and that can share limits. */
@@ -25,11 +28,18 @@ public record HoldPool(Bank bank) {
   private static final int ONE_PARTY = 1;
   private static final int OTHER_PARTY = 2;
 
-  /** An even number; 0 in a run without holds. */
+  /** Each currency has as many pairs as the others; 0 in a run without holds. */
   public int count() {
-    return bank.terms().mix().holds() == 0
-        ? 0
-        : (int) Math.max(LEAST, Math.min(MOST, bank.accounts() / ACCOUNTS_FOR_EACH)) & ~1;
+    if (bank.terms().mix().holds() == 0) {
+      return 0;
+    }
+    int wanted = (int) Math.max(LEAST, Math.min(MOST, bank.accounts() / ACCOUNTS_FOR_EACH));
+    return Math.max(1, wanted / (2 * currencies())) * 2 * currencies();
+  }
+
+  /** Whether a hold with no money has no row. */
+  public boolean comeAndGo() {
+    return count() > 0 && !bank.terms().custom();
   }
 
   public KeyRange keys() {
@@ -40,13 +50,21 @@ public record HoldPool(Bank bank) {
     return key >= bank.accounts() && key < bank.accounts() + count();
   }
 
-  /** Its place in the pool, from 0. */
+  /** Its place in an order, from 0, in which each even number is followed by its partner. */
   public int number(long hold) {
-    return (int) (hold - bank.accounts());
+    int offset = (int) (hold - bank.accounts());
+    int inBlock = offset % (2 * currencies());
+    return offset - inBlock + inBlock % currencies() * 2 + inBlock / currencies();
+  }
+
+  /** The hold with a {@link #number}. */
+  public long numbered(int number) {
+    int inBlock = number % (2 * currencies());
+    return bank.accounts() + (number - inBlock + inBlock % 2 * currencies() + inBlock / 2);
   }
 
   public long partner(long hold) {
-    return bank.accounts() + (number(hold) ^ 1);
+    return numbered(number(hold) ^ 1);
   }
 
   /** Whether this is a hold that may not exist while its partner does. */
@@ -62,23 +80,30 @@ public record HoldPool(Bank bank) {
   /** The account to which a void returns the money. A capture pays the partner's payer. */
   public long payer(long hold) {
     long random = ofPair(hold);
-    long one = Draws.below(bank.accounts(), random, ONE_PARTY);
+    Currencies currencies = new Currencies(bank);
+    long one = currencies.anyIn(currencies.of(hold), random, ONE_PARTY);
     if (number(hold) % 2 == 0) {
       return one;
     }
-    Currencies currencies = new Currencies(bank);
     long other = currencies.anyIn(currencies.of(one), random, OTHER_PARTY);
     return other == one ? currencies.next(one) : other;
   }
 
   /** The hold that an operation places, captures or voids; -1 if it has none. */
   public long of(Operation operation) {
+    if (operation.repeats()) {
+      return -1;
+    }
     return has(operation.to()) ? operation.to() : has(operation.from()) ? operation.from() : -1;
   }
 
   /** The row that an operation must find absent, and does not write; -1 if there is none. */
   public long mustBeAbsentFor(Operation operation) {
     return sharesALimit(operation.to()) ? partner(operation.to()) : -1;
+  }
+
+  private int currencies() {
+    return bank.terms().mix().currencies();
   }
 
   private long ofPair(long hold) {

@@ -46,9 +46,9 @@ public final class HoldRows extends ForwardingStore {
     this.holds = holds;
   }
 
-  /** The store itself, if the bank has no holds. */
+  /** The store itself, unless the bank has holds whose rows come and go. */
   public static Store over(Store store, Bank bank) {
-    return bank.holds().count() == 0 ? store : new HoldRows(store, bank.holds().keys());
+    return bank.holds().comeAndGo() ? new HoldRows(store, bank.holds().keys()) : store;
   }
 
   @Override

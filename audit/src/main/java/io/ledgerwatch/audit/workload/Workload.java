@@ -3,11 +3,15 @@ package io.ledgerwatch.audit.workload;
 import static io.ledgerwatch.audit.workload.Draws.below;
 import static io.ledgerwatch.audit.workload.Draws.fraction;
 
+import io.ledgerwatch.api.LedgerCall;
+import io.ledgerwatch.api.LedgerCall.Function;
+import io.ledgerwatch.api.Payment;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import java.math.BigInteger;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -84,13 +88,14 @@ public final class Workload {
 
   public Receipt draw(long stream, long sequence) {
     long streamKey = Hash.mix(key, stream);
-    Receipt onAHold = holds == null ? null : holds.draw(streamKey, sequence);
-    if (onAHold != null) {
-      return onAHold;
-    }
     return isRepeat(streamKey, sequence)
-        ? payment(streamKey, original(streamKey, sequence)).repeatedAt(sequence)
-        : payment(streamKey, sequence);
+        ? fresh(streamKey, original(streamKey, sequence)).repeatedAt(sequence)
+        : fresh(streamKey, sequence);
+  }
+
+  private Receipt fresh(long streamKey, long sequence) {
+    Receipt onAHold = holds == null ? null : holds.draw(streamKey, sequence);
+    return onAHold == null ? payment(streamKey, sequence) : onAHold;
   }
 
   /**
@@ -108,9 +113,36 @@ public final class Workload {
   public Map<OperationKind, Double> shares() {
     Map<OperationKind, Double> shares = new EnumMap<>(OperationKind.class);
     for (int sequence = 0; sequence < SAMPLE && terms.mix().hasSeveralKinds(); sequence++) {
-      shares.merge(OperationKind.of(bank, draw(0, sequence)), 1.0 / SAMPLE, Double::sum);
+      shares.merge(OperationKind.of(bank, fresh(key, sequence)), 1.0 / SAMPLE, Double::sum);
     }
     return shares;
+  }
+
+  /**
+   * What a team's own ledger is asked in order to make an operation.
+   *
+   * @param original null unless the operation is sent as a repeat
+   */
+  public Payment asPayment(String id, Operation it, Payment.@Nullable Original original) {
+    HoldPool pool = bank.holds();
+    LedgerCall call =
+        switch (OperationKind.of(bank, it)) {
+          case PLACING, LIMITED_PLACING ->
+              new LedgerCall(
+                  Function.PLACE_HOLD,
+                  List.of(it.to(), it.from(), pool.mustBeAbsentFor(it)),
+                  List.of(it.amount()));
+          case CAPTURE -> new LedgerCall(Function.CAPTURE_HOLD, it.accounts(), List.of());
+          case VOID -> new LedgerCall(Function.VOID_HOLD, List.of(it.from()), List.of());
+          default ->
+              it.further().isEmpty()
+                  ? null
+                  : new LedgerCall(
+                      Function.PAY, it.accounts(), it.accounts().stream().map(it::move).toList());
+        };
+    return call == null
+        ? new Payment(id, it.from(), it.to(), it.amount(), it.feeAccount(), it.fee(), original)
+        : new Payment(id, call, original);
   }
 
   /** Some numbers are never repeats, so that the search for an original ends. */

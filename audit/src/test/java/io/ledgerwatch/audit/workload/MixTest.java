@@ -75,7 +75,8 @@ class MixTest {
       long hold = holds.of(one);
       long account = one.from() + one.to() - hold;
       assertThat(one.amount()).isEqualTo(holds.amount(hold));
-      assertThat(account % 3).isEqualTo(holds.payer(hold) % 3);
+      assertThat(List.of(account % 3, holds.partner(hold) % 3)).containsOnly(hold % 3);
+      assertThat(holds.has(holds.partner(hold))).isTrue();
     }
   }
 

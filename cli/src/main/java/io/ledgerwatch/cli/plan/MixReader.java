@@ -38,15 +38,10 @@ final class MixReader {
     if (mix.sharedLimits() && !root.table("store").flag("history", true)) {
       throw load.error("shared_limits", "needs store.history: a limit is checked at every commit");
     }
-    if (terms.custom() && mix.hasSeveralKinds()) {
-      throw load.error(
-          mix.legs() > 2 ? "legs" : "holds",
-          "cannot go with load.style = \"custom\": your function transfer has one payer and one payee");
-    }
-    if (mix.holds() > 0 && root.table("store").table("options").has("setup")) {
+    if (mix.holds() > 0 && !terms.custom() && root.table("store").table("options").has("setup")) {
       throw load.error(
           "holds",
-          "cannot go with store.options.setup: it would delete rows of your accounts' table");
+          "needs load.style = \"custom\" beside a setup: your functions place and end the holds");
     }
     return terms.with(mix);
   }

@@ -87,7 +87,8 @@ public record Plan(
         harness.workerNodes(),
         harness.auditors(),
         bank.terms().fee() > 0,
-        bank.terms().mostRows(),
+        mix.legs(),
+        mix.currencies(),
         mix.holds() > 0,
         mix.sharedLimits());
   }

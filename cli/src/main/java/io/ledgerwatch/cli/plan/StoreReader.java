@@ -150,6 +150,12 @@ final class StoreReader {
               "kind", "needs store.endpoints: the connector must be running before the run");
         }
       }
+      if (store.options().containsKey("account_key")
+          && !store.options().containsKey("account_id")) {
+        throw table.error(
+            "kind",
+            "needs store.options.account_id beside account_key: give both tables a unique bigint column for the accounts' numbers");
+      }
       String prefix = table.text("prefix", store.prefix());
       Map<String, String> options = new TreeMap<>(withoutSecrets(table.table("options")));
       for (String key : List.of("account_table", "account_id", "account_balance")) {

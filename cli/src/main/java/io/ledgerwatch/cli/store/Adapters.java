@@ -99,6 +99,9 @@ public final class Adapters {
     if (plan.needs().holds() && !adapter.takesHolds()) {
       throw new UsageException(noHolds.formatted(store));
     }
+    if (plan.bank().terms().custom() && plan.needs().legs() > 2 && !adapter.takesHolds()) {
+      throw new UsageException("load.legs: the adapter of %s calls only transfer".formatted(store));
+    }
     for (Follower follower : plan.followers()) {
       if (plan.needs().holds() && !of(plan.store(), follower).takesHolds()) {
         throw new UsageException(noHolds.formatted(subject(follower)));

@@ -1,9 +1,5 @@
 package io.ledgerwatch.harness.check;
 
-import java.util.function.LongSupplier;
-
-import java.time.Duration;
-
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Reason;
@@ -18,6 +14,7 @@ import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.audit.workload.HoldPool;
 import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.facts.FactKeeper;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -84,8 +82,10 @@ final class LimitAudit {
       return true;
     }
     // The first member may yet show the commit, and then it can be named.
-    boolean waits = !last && nanoTime.getAsLong() - firstUnplaced(all, end).markedAt < PATIENCE_NANOS;
-    List<LimitExhibit> breach = firstBreach(all, end).filter(one -> one.exact() || !waits).stream().toList();
+    boolean waits =
+        !last && nanoTime.getAsLong() - firstUnplaced(all, end).markedAt < PATIENCE_NANOS;
+    List<LimitExhibit> breach =
+        firstBreach(all, end).filter(one -> one.exact() || !waits).stream().toList();
     if (!breach.isEmpty()) {
       String step = "Followed both holds of each shared limit through every commit.";
       keeper.file(breach, Check.LIMIT, keeper.now(), List.of(step));
@@ -158,7 +158,7 @@ final class LimitAudit {
   private List<Long> existing(int pair, long present) {
     return IntStream.of(2 * pair, 2 * pair + 1)
         .filter(number -> (present >> number & 1) == 1)
-        .mapToObj(number -> holds.keys().from() + number)
+        .mapToObj(holds::numbered)
         .toList();
   }
 

@@ -13,11 +13,18 @@ import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
 
 /** Turns a round's intents into one read, and that read into transactions. */
 abstract sealed class Batch permits RowBatch, PaymentBatch {
   static final int NONE = -1;
+  private static final int MOST_RACING = 4;
+
+  final Workload source;
+
+  /** The transfers that were drawn as rivals, and go in a call each. */
+  private final IntArrayList racing = new IntArrayList();
 
   private final Receipt[] intents;
   private final long[] slotKeys;
@@ -35,7 +42,8 @@ abstract sealed class Batch permits RowBatch, PaymentBatch {
   private int size;
   private boolean lackedCommit;
 
-  Batch(int capacity) {
+  Batch(Workload source, int capacity) {
+    this.source = source;
     intents = new Receipt[capacity];
     slotKeys = new long[capacity];
     reached = new long[capacity];
@@ -66,7 +74,19 @@ abstract sealed class Batch permits RowBatch, PaymentBatch {
    * A store may try the transactions of one call one after another. So those that must overlap go
    * in a call each.
    */
-  abstract int[] apart(Transactions built);
+  int[] apart(Transactions built) {
+    int[] sent = racing.stream().mapToInt(this::transaction).filter(one -> one != NONE).toArray();
+    return sent.length > 1 ? sent : new int[0];
+  }
+
+  /**
+   * Says whether the transfer that is taken next will be sent {@link #apart}, to meet its rival.
+   */
+  final boolean races(Receipt intent, WorkerStream stream) {
+    return racing.size() < MOST_RACING
+        && source.hasARival(stream.id(), intent.sequence())
+        && racing.addInt(size);
+  }
 
   /** Sends what was built. It never fails: what the store did not answer is unknown. */
   final CompletableFuture<Commits> send(Store store, Transactions built) {

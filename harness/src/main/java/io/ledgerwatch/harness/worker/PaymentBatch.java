@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -28,11 +29,8 @@ final class PaymentBatch extends Batch {
   /** For each transfer, the one whose arguments it has: itself, or its original. */
   private final List<Transfer> originals = new ArrayList<>();
 
-  private final Workload source;
-
   PaymentBatch(Workload source, int capacity) {
-    super(capacity);
-    this.source = source;
+    super(source, capacity);
     keys = new Longs(capacity);
   }
 
@@ -48,6 +46,7 @@ final class PaymentBatch extends Batch {
     if (outcome == Outcome.ABORTED || sameSlot) {
       return NONE;
     }
+    races(intent, stream);
     int transfer = take(intent, stream);
     originals.add(Transfer.of(stream.id(), original, outcome, 0, false));
     keys.add(slotKey(transfer));
@@ -71,31 +70,30 @@ final class PaymentBatch extends Batch {
         Transfer it = originals.get(transfer);
         Payment.Original proof = repeats ? proof(it, read, row + 1) : null;
         writeReceipt(transfer, batch, read, row);
-        batch.end(
-            new Payment(
-                it.id(), it.from(), it.to(), it.amount(), it.feeAccount(), it.fee(), proof));
+        batch.end(source.asPayment(it.id(), it, proof));
       }
       row += repeats ? 2 : 1;
     }
     return batch;
   }
 
-  /** The payments that share an id. */
+  /** Also the payments that share an id. */
   @Override
   int[] apart(Transactions built) {
     List<Payment> payments = built.payments();
     if (payments.stream().allMatch(one -> one.original() == null)) {
-      return new int[0];
+      return super.apart(built);
     }
     Map<String, List<Integer>> byId = new LinkedHashMap<>();
     for (int i = 0; i < payments.size(); i++) {
       byId.computeIfAbsent(payments.get(i).id(), none -> new ArrayList<>(1)).add(i);
     }
-    return byId.values().stream()
-        .filter(same -> same.size() > 1)
-        .flatMap(List::stream)
-        .mapToInt(one -> one)
-        .toArray();
+    IntStream repeated =
+        byId.values().stream()
+            .filter(same -> same.size() > 1)
+            .flatMap(List::stream)
+            .mapToInt(one -> one);
+    return IntStream.concat(repeated, IntStream.of(super.apart(built))).distinct().toArray();
   }
 
   /**

@@ -10,7 +10,6 @@ import io.ledgerwatch.audit.workload.Operation;
 import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.reads.WorkerReads;
 import java.util.Arrays;
-import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -23,11 +22,8 @@ import org.agrona.collections.Long2LongHashMap;
  * too, and the first few of a round are sent in a call each, so that they race in the store.
  */
 final class RowBatch extends Batch {
-  private static final int MOST_APART = 4;
-
   private final Bank bank;
   private final HoldPool holds;
-  private final Workload source;
   private final boolean chains;
 
   /** The rows of each transfer: its legs, any hold that must be absent, and its slot. */
@@ -36,18 +32,14 @@ final class RowBatch extends Batch {
   /** For each row, the earlier row of the same account that it is chained to. */
   private final int[] earlier;
 
-  /** The transfers that were drawn as rivals, and go in a call each. */
-  private final IntArrayList racing = new IntArrayList();
-
   private int rows;
   private boolean hasRival;
   private int noBalance = NONE;
 
   RowBatch(Bank bank, Workload source, int capacity, boolean chains) {
-    super(capacity);
+    super(source, capacity);
     this.bank = bank;
     this.chains = chains;
-    this.source = source;
     holds = bank.holds();
     keys = new long[capacity * bank.terms().mostRows()];
     earlier = new int[keys.length];
@@ -62,9 +54,8 @@ final class RowBatch extends Batch {
       earlier[row] = (int) lastRowOfAccount.get(keys[row]);
       shares |= earlier[row] != NONE;
     }
-    if (racing.size() < MOST_APART && source.hasARival(stream.id(), intent.sequence())) {
+    if (races(intent, stream)) {
       Arrays.fill(earlier, rows, slot, NONE);
-      racing.addInt(size());
     } else if (shares && !hasRival) {
       hasRival = true;
       Arrays.fill(earlier, rows, slot, NONE);
@@ -131,12 +122,6 @@ final class RowBatch extends Batch {
       reads.noBalance(keysToRead(), read, noBalance);
     }
     return batch;
-  }
-
-  @Override
-  int[] apart(Transactions built) {
-    int[] sent = racing.stream().mapToInt(this::transaction).filter(one -> one != NONE).toArray();
-    return sent.length > 1 ? sent : new int[0];
   }
 
   @Override

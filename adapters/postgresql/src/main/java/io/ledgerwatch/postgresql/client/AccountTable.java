@@ -10,6 +10,7 @@ import java.util.Optional;
 
 /** The table of accounts that a setup has made. */
 record AccountTable(SchemaNames layout, Script script) {
+  private static final String KEYS = "uuid|text|character varying";
   private static final String INTEGERS = "smallint|integer|bigint";
 
   /** It and its partitions, at every level. */
@@ -60,6 +61,10 @@ record AccountTable(SchemaNames layout, Script script) {
                           ::formatted)
                   .orElse("; name yours in store.options.account_table"));
     }
+    if (layout.columns().accountKey().isPresent()) {
+      requireType(connection, layout.columns().accountKey().get(), KEYS, "account_key");
+      addNumbers(connection, name);
+    }
     requireType(connection, layout.id(SqlTable.ACCOUNT), INTEGERS, "account_id");
     requireType(
         connection, layout.column(SqlTable.ACCOUNT), INTEGERS + "|numeric", "account_balance");
@@ -69,6 +74,18 @@ record AccountTable(SchemaNames layout, Script script) {
     }
     PlannedFunctions.requireConfined(connection, layout);
     logOldRows(connection, name);
+  }
+
+  /** The audit reads accounts by their numbers. No index of a partitioned table need have them. */
+  private void addNumbers(Connection connection, String name) throws SQLException {
+    String id = layout.quotedId(SqlTable.ACCOUNT);
+    if (Sql.text(connection, TYPE, name, layout.id(SqlTable.ACCOUNT)).isEmpty()) {
+      Sql.execute(connection, "ALTER TABLE " + name + " ADD COLUMN " + id + " bigint");
+      String leaves = "SELECT c.oid::regclass::text" + TREE + " AND relkind = 'r'";
+      for (String table : Sql.list(connection, row -> row.getString(1), leaves, name)) {
+        Sql.execute(connection, "CREATE UNIQUE INDEX ON " + table + " (" + id + ")");
+      }
+    }
   }
 
   /** Alters those of a table and its partitions that the role owns. */

@@ -5,6 +5,7 @@ import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -87,8 +88,12 @@ public record LedgerCalls(SchemaNames layout) {
 
   private static final String OPEN =
       """
-      INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT new.n, $1 FROM generate_series($2, $3) AS new (n)
+      INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT new.n, $1%4$s FROM generate_series($2, $3) AS new (n)
       WHERE (SELECT 1 FROM %1$s AS old WHERE old.%3$s = new.n LIMIT 1) IS NULL;""";
+
+  /** Keys look random, as an application's would, and follow from the number. */
+  private static final String KEY =
+      "BEGIN RETURN encode(substr(sha256(int8send($1)), 1, 16), 'hex')::uuid; END";
 
   /** Gives a balance to those ids that have no row, and says whether there were any. */
   public boolean open(Connection connection, long first, long last, long balance)
@@ -123,8 +128,27 @@ public record LedgerCalls(SchemaNames layout) {
     String guard = tablesGuard(connection, code);
     String traits = "RETURNS boolean SET search_path = " + layout.searchPath();
     SqlTable table = SqlTable.ACCOUNT;
-    String open =
-        OPEN.formatted(layout.name(table), layout.quotedPair(table), layout.quotedId(table));
+    String columns = layout.quotedPair(table);
+    String values = "";
+    Optional<String> key = layout.columns().accountKey();
+    if (key.isPresent()) {
+      create(
+          connection,
+          name("key") + "(bigint)",
+          "RETURNS " + type(connection, key.get()) + " IMMUTABLE STRICT",
+          KEY);
+      columns += ", " + SchemaNames.quote(key.get());
+      values += ", " + layout.accountKey("new.n");
+    }
+    Optional<String> currency = layout.columns().accountCurrency();
+    if (currency.isPresent()) {
+      List<String> codes = layout.columns().currencyCodes();
+      columns += ", " + SchemaNames.quote(currency.get());
+      values +=
+          ", (%s)[1 + new.n %% %d]::text::%s"
+              .formatted(array(codes.stream()), codes.size(), type(connection, currency.get()));
+    }
+    String open = OPEN.formatted(layout.name(table), columns, layout.quotedId(table), values);
     create(
         connection, name("open") + "(bigint, bigint, bigint)", traits, BODY.formatted(open, guard));
     create(
@@ -132,6 +156,16 @@ public record LedgerCalls(SchemaNames layout) {
         writer() + Write.STEP_PARAMETERS,
         traits,
         BODY.formatted(Write.ledgerSteps(layout), guard));
+  }
+
+  private String type(Connection connection, String column) throws SQLException {
+    String query =
+        "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = to_regclass(?) AND attname = ?";
+    return Sql.text(connection, query, layout.name(SqlTable.ACCOUNT), column)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "the setup's table of accounts has no column " + SchemaNames.quote(column)));
   }
 
   private String tablesGuard(Connection connection, NamedCode code) throws SQLException {

@@ -1,11 +1,14 @@
 package io.ledgerwatch.postgresql.client;
 
+import io.ledgerwatch.api.LedgerCall;
 import io.ledgerwatch.api.StoreAdapter.Needs;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.postgresql.util.ServerErrorMessage;
 
@@ -29,6 +32,9 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
     open(connection, layout);
     if (style == Style.CUSTOM) {
       pay(connection, layout);
+      for (LedgerCall call : LedgerCall.trials(needs)) {
+        call(connection, layout, call);
+      }
     } else {
       update(connection);
     }
@@ -69,18 +75,54 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
 
   /** Takes one step as a transfer would, and fails if that shows a mistake. */
   private void take(Connection connection, int code, String ids, String value) throws SQLException {
+    take(connection, code, ids, "", value);
+  }
+
+  private void take(Connection connection, int code, String ids, String old, String value)
+      throws SQLException {
     Sql.tries(
         connection,
-        "SELECT %s(1, 1, '{%d}', '{%s}', '{}', '{%s}')"
-            .formatted(new LedgerCalls(setup.layout()).writer(), code, ids, value),
+        "SELECT %s(1, 1, '{%d}', '{%s}', '{%s}', '{%s}')"
+            .formatted(new LedgerCalls(setup.layout()).writer(), code, ids, old, value),
         state -> !state.matches(MISTAKES));
   }
 
   private void pay(Connection connection, SchemaNames layout) throws SQLException {
-    String call =
-        layout.function()
-            + "('rehearsal'::text, 0::bigint, 1::bigint, 1::bigint"
-            + (needs.fees() ? ", 1::bigint, 1::bigint)" : ")");
+    String[] fee = needs.fees() ? new String[] {"1::bigint", "1::bigint"} : new String[0];
+    requireBoolean(
+        connection,
+        "transfer",
+        layout.transfer("'rehearsal'::text", "0::bigint", "1::bigint", "1::bigint", fee),
+        said -> setup.script().wrongSignature(said, needs.fees()));
+    try {
+      take(connection, Write.PAY, needs.fees() ? "0,1,1,1,1" : "0,1,1,0,0", "rehearsal");
+    } catch (SQLException e) {
+      throw setup.script().atFunction(failure(connection, "transfer", e));
+    }
+  }
+
+  private void call(Connection connection, SchemaNames layout, LedgerCall call)
+      throws SQLException {
+    String name = call.function().label();
+    requireBoolean(
+        connection,
+        name,
+        layout.call(call.function(), "'rehearsal'::text", "('{}'::bigint[])", "0"),
+        said -> setup.script().refusal(said + "; " + call.function().need()));
+    String ids = Write.ids(call).stream().map(String::valueOf).collect(Collectors.joining(","));
+    try {
+      take(connection, Write.CALL, ids, name, "rehearsal-" + name);
+    } catch (SQLException e) {
+      throw setup.script().refusal(failure(connection, name, e));
+    }
+  }
+
+  private void requireBoolean(
+      Connection connection,
+      String name,
+      String call,
+      Function<String, IllegalArgumentException> refusal)
+      throws SQLException {
     String type;
     try {
       // The planner drops this branch unread. Anywhere else it might look into the function's body,
@@ -88,23 +130,22 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
       String unplanned = "CASE WHEN false THEN (SELECT " + call + ") END";
       type = Sql.text(connection, "SELECT pg_typeof(" + unplanned + ")::text").orElseThrow();
     } catch (SQLException e) {
-      throw setup.script().wrongSignature(setup.said(connection, e), needs.fees());
+      throw refusal.apply(setup.said(connection, e));
     }
     if (!type.equals("boolean")) {
-      throw setup.script().wrongSignature("transfer returns " + type, needs.fees());
+      throw refusal.apply(name + " returns " + type);
     }
-    try {
-      take(connection, Write.PAY, needs.fees() ? "0,1,1,1,1" : "0,1,1,0,0", "rehearsal");
-    } catch (SQLException e) {
-      throw setup
-          .script()
-          .atFunction(
-              "a call of transfer fails: "
-                  + setup.said(connection, e)
-                  + PostgresSetup.details(e)
-                      .map(ServerErrorMessage::getWhere)
-                      .map(" (%s)"::formatted)
-                      .orElse(""));
-    }
+  }
+
+  private String failure(Connection connection, String function, SQLException e)
+      throws SQLException {
+    return "a call of %s fails: %s%s"
+        .formatted(
+            function,
+            setup.said(connection, e),
+            PostgresSetup.details(e)
+                .map(ServerErrorMessage::getWhere)
+                .map(" (%s)"::formatted)
+                .orElse(""));
   }
 }

@@ -2,6 +2,7 @@ package io.ledgerwatch.postgresql.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.ledgerwatch.api.LedgerCall;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.sql.Dialect;
 import io.ledgerwatch.sql.LedgerNames;
@@ -15,6 +16,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
@@ -82,9 +84,40 @@ public record SchemaNames(String database, String schema, LedgerNames columns) i
     return quote(schema) + ".write_rows";
   }
 
-  /** A setup's function. */
-  public String function() {
-    return quote(schema) + ".transfer";
+  /** A call of a setup's function {@code transfer}, given the SQL of its arguments. */
+  public String transfer(String id, String source, String target, String amount, String... fee) {
+    String further = fee.length == 0 ? "" : ", " + accountKey(fee[0]) + ", " + fee[1];
+    return "%s.transfer(%s, %s, %s, %s%s)"
+        .formatted(quote(schema), id, accountKey(source), accountKey(target), amount, further);
+  }
+
+  /**
+   * A call of another function of a setup.
+   *
+   * @param numbers the SQL of an array of the call's accounts, and then its amounts
+   * @param accounts the SQL of how many of them are accounts
+   */
+  public String call(LedgerCall.Function function, String id, String numbers, String accounts) {
+    IntFunction<String> account = at -> accountKey("nullif(%s[%d], -1)".formatted(numbers, at));
+    String arguments =
+        switch (function) {
+          case PAY ->
+              "ARRAY(SELECT %s FROM unnest(%s[:%s]) WITH ORDINALITY AS leg ORDER BY leg.ordinality), %2$s[%3$s + 1:]"
+                  .formatted(accountKey("leg.leg"), numbers, accounts);
+          case PLACE_HOLD ->
+              String.join(
+                  ", ", account.apply(1), account.apply(2), account.apply(3), numbers + "[4]");
+          case CAPTURE_HOLD -> account.apply(1) + ", " + account.apply(2);
+          case VOID_HOLD -> account.apply(1);
+        };
+    return "%s.%s(%s, %s)".formatted(quote(schema), function.label(), id, arguments);
+  }
+
+  /** How a setup's functions know the account whose number some SQL gives. */
+  String accountKey(String number) {
+    return columns().accountKey().isEmpty()
+        ? number
+        : "%s.ledgerwatch_key(%s)".formatted(quote(schema), number);
   }
 
   /** For a user's SQL. Extensions are mostly in {@code public}. */

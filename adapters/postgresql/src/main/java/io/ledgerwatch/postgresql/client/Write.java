@@ -1,5 +1,6 @@
 package io.ledgerwatch.postgresql.client;
 
+import io.ledgerwatch.api.LedgerCall;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.sql.SqlTable;
 import java.util.ArrayList;
@@ -58,6 +59,13 @@ public record Write(SqlTable table, Kind kind) {
    */
   public static final int PAY = -2;
 
+  /**
+   * The code of a {@link LedgerCall}. Its new value is the payment's id, its old value the
+   * function, and its id the number of accounts. The next step's id says how many numbers follow
+   * that step.
+   */
+  public static final int CALL = -3;
+
   /** An isolation level can be set only at once. */
   private static final String ENTERING =
       """
@@ -84,12 +92,17 @@ public record Write(SqlTable table, Kind kind) {
         IF codes[w] = %d THEN
           FOUND := set_config('enable_seqscan', NULL, true) IS NOT NULL;
           IF ids[w + 4] = 0 THEN
-            FOUND := %s(news[w], ids[w], ids[w + 1], ids[w + 2]) IS TRUE;
+            FOUND := %s IS TRUE;
           ELSE
-            FOUND := %2$s(news[w], ids[w], ids[w + 1], ids[w + 2], ids[w + 3], ids[w + 4]) IS TRUE;
+            FOUND := %s IS TRUE;
           END IF;
           w := w + 4;
-        ELSIF %3$s
+        ELSIF codes[w] = %d THEN
+          FOUND := set_config('enable_seqscan', NULL, true) IS NOT NULL;
+          CASE olds[w] %s
+          END CASE;
+          w := w + 1 + ids[w + 1];
+        ELSIF %s
         END IF;
         IF NOT FOUND THEN
           RETURN false;
@@ -158,6 +171,15 @@ public record Write(SqlTable table, Kind kind) {
         END IF;
       END""";
 
+  /** The ids of the steps of a {@link #CALL}. */
+  public static List<Long> ids(LedgerCall call) {
+    long accounts = call.accounts().size();
+    return Stream.of(
+            List.of(accounts, accounts + call.amounts().size()), call.accounts(), call.amounts())
+        .flatMap(List::stream)
+        .toList();
+  }
+
   public int code() {
     return ALL.indexOf(this);
   }
@@ -176,7 +198,24 @@ public record Write(SqlTable table, Kind kind) {
 
   /** The statements of a function with the {@link #STEP_PARAMETERS}. */
   static String ledgerSteps(SchemaNames layout) {
-    return LEDGER_STEPS.formatted(PAY, layout.function(), branches(layout));
+    String calls =
+        Stream.of(LedgerCall.Function.values())
+            .map(
+                function ->
+                    "WHEN '%s' THEN FOUND := %s IS TRUE;"
+                        .formatted(
+                            function.label(),
+                            layout.call(
+                                function, "news[w]", "(ids[w + 2:w + 1 + ids[w + 1]])", "ids[w]")))
+            .collect(Collectors.joining("\n    "));
+    return LEDGER_STEPS.formatted(
+        PAY,
+        layout.transfer("news[w]", "ids[w]", "ids[w + 1]", "ids[w + 2]"),
+        layout.transfer(
+            "news[w]", "ids[w]", "ids[w + 1]", "ids[w + 2]", "ids[w + 3]", "ids[w + 4]"),
+        CALL,
+        calls,
+        branches(layout));
   }
 
   private static String branches(SchemaNames layout) {

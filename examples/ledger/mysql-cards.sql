@@ -1,0 +1,56 @@
+-- Split payments and holds, for MySQL or MariaDB. The lists of a payment come as JSON arrays.
+CREATE TABLE account (id bigint PRIMARY KEY, balance bigint NOT NULL CHECK (balance >= 0));
+
+CREATE TABLE hold (escrow bigint PRIMARY KEY, payer bigint NOT NULL, amount bigint NOT NULL);
+
+DELIMITER //
+CREATE FUNCTION pay(request varchar(64), accounts json, amounts json)
+RETURNS boolean MODIFIES SQL DATA
+BEGIN
+  DECLARE leg int DEFAULT 0;
+  DECLARE whose, gain bigint;
+  WHILE leg < json_length(accounts) DO
+    SET whose = json_extract(accounts, concat('$[', leg, ']'));
+    SET gain = json_extract(amounts, concat('$[', leg, ']'));
+    UPDATE account SET balance = balance + gain WHERE id = whose AND balance + gain >= 0;
+    IF ROW_COUNT() = 0 THEN
+      RETURN false;
+    END IF;
+    SET leg = leg + 1;
+  END WHILE;
+  RETURN true;
+END //
+
+CREATE FUNCTION transfer(request varchar(64), source bigint, target bigint, amount bigint)
+RETURNS boolean MODIFIES SQL DATA
+RETURN pay(request, json_array(source, target), json_array(-amount, amount)) //
+
+CREATE FUNCTION place_hold(request varchar(64), wanted bigint, source bigint, rival bigint, asked bigint)
+RETURNS boolean MODIFIES SQL DATA
+BEGIN
+  DECLARE found int;
+  -- Both escrow accounts are locked, so the two holds of one limit are placed in turn.
+  SELECT count(*) INTO found FROM account WHERE id IN (wanted, rival) FOR UPDATE;
+  SELECT count(*) INTO found FROM hold WHERE escrow IN (wanted, rival) FOR UPDATE;
+  IF found > 0 THEN
+    RETURN false;
+  END IF;
+  INSERT INTO hold VALUES (wanted, source, asked);
+  RETURN transfer(request, source, wanted, asked);
+END //
+
+CREATE FUNCTION capture_hold(request varchar(64), ended bigint, payee bigint)
+RETURNS boolean MODIFIES SQL DATA
+BEGIN
+  DECLARE source, held bigint;
+  SELECT max(payer), max(amount) INTO source, held FROM hold WHERE escrow = ended FOR UPDATE;
+  IF held IS NULL THEN
+    RETURN false;
+  END IF;
+  DELETE FROM hold WHERE escrow = ended;
+  RETURN transfer(request, ended, coalesce(payee, source), held);
+END //
+
+CREATE FUNCTION void_hold(request varchar(64), ended bigint)
+RETURNS boolean MODIFIES SQL DATA
+RETURN capture_hold(request, ended, NULL) //
