@@ -35,12 +35,20 @@ public record Pace(
     AUDIT
   }
 
-  /** Sentences on what kept the load below the plan's rate, and on what to change. */
-  public String advice() {
+  /**
+   * Sentences on what kept the load below the plan's rate, and on what to change.
+   *
+   * @param holdup sentences on what the workers waited for, or nothing
+   */
+  public String advice(String holdup) {
     if (auditMillis > storeMillis) {
       return "The audit set the pace, and its slowest stage was %s. Give the auditors more cores or machines, or lower load.rate or pass.min_load, or set load.rate = \"max\"."
           .formatted(slowestStage);
     }
-    return "The store set the pace: it committed fewer transfers than it was offered. Lower load.rate or pass.min_load, or set load.rate = \"max\". If many transfers aborted, add accounts or lower the skew.";
+    String cause =
+        holdup.isEmpty()
+            ? "The store set the pace: it committed fewer transfers than it was offered."
+            : "The workers' waits set the pace. " + holdup;
+    return cause + " Lower load.rate or pass.min_load, or set load.rate = \"max\". If many transfers aborted, add accounts or lower the skew.";
   }
 }

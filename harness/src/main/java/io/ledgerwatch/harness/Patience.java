@@ -3,6 +3,7 @@ package io.ledgerwatch.harness;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Waits for answers of a store that may be silent, without taking a slow one for silent. A limit is
@@ -21,6 +23,7 @@ public final class Patience {
   private static final int TRIPS = 4;
 
   private static final long LONGEST_TRIP_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final int TRIPS_KEPT = 6;
   private static final int MOST_STRETCH = 4;
   private static final long MEMORY_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -31,6 +34,9 @@ public final class Patience {
   /** The quicker of the last two, as one may have waited out an absence. */
   private final Map<String, Long> steadyTrips = new HashMap<>();
 
+  /** Each copy's last few round trips, the latest first. */
+  private final Map<String, List<Long>> recentTrips = new HashMap<>();
+
   /** By its limit, the last answer that was not waited for. */
   private final Map<Duration, Late> late = new HashMap<>();
 
@@ -38,16 +44,23 @@ public final class Patience {
   public void roundTrip(String copy, long nanos) {
     Long before = trips.put(copy, Math.min(nanos, LONGEST_TRIP_NANOS));
     steadyTrips.put(copy, before == null ? 0 : Math.min(before, nanos));
+    if (nanos > 0) {
+      Stream<Long> earlier = recentTrips.getOrDefault(copy, List.of()).stream();
+      recentTrips.put(copy, Stream.concat(Stream.of(nanos), earlier).limit(TRIPS_KEPT).toList());
+    }
   }
 
   /**
-   * By how many whole tenths of a second a copy answers later than the nearest. Busy auditors delay
-   * every copy alike, so this is its link's doing.
+   * The whole tenths of a second that the links to a copy add to each answer. Busy auditors delay
+   * every copy alike, and not every answer. So this is the time by which the copy answers later than
+   * the nearest, or else the time that even the quickest of its last few answers took.
    */
   public int tenthsAway(String copy) {
     long nearest = steadyTrips.values().stream().mapToLong(nanos -> nanos).min().orElse(0);
-    return (int)
-        (Duration.ofNanos(steadyTrips.getOrDefault(copy, nearest) - nearest).toMillis() / 100);
+    List<Long> recent = recentTrips.getOrDefault(copy, List.of());
+    long quickest = recent.size() < TRIPS_KEPT ? 0 : Collections.min(recent);
+    long later = steadyTrips.getOrDefault(copy, nearest) - nearest;
+    return (int) (Duration.ofNanos(Math.max(later, quickest)).toMillis() / 100);
   }
 
   /**

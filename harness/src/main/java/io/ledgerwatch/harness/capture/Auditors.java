@@ -46,6 +46,7 @@ import java.util.function.Function;
  */
 public final class Auditors {
   private static final int SNAPSHOT_PIECES_EACH = 4;
+  private static final int MOST_FOR_THE_DISTANCE = 8;
 
   /** The snapshots that one copy has open for a spread reading: for each reader, and in all. */
   private static final int SPREAD_EACH = 3;
@@ -207,7 +208,7 @@ public final class Auditors {
       return scansOfACopy(readers().size());
     }
     return layout.kind(snapshot.copy()).oldReads()
-        ? due
+        ? due * scansForTheDistance(snapshot.copy())
         : Math.max(due, Copies.READS_IN_A_SNAPSHOT);
   }
 
@@ -373,9 +374,19 @@ public final class Auditors {
             });
   }
 
+  /** A scan waits a round trip for each page, so a far copy needs more of them at once. */
+  private int scansForTheDistance(String copy) {
+    return Math.min(MOST_FOR_THE_DISTANCE, Math.max(1, patience.tenthsAway(copy)));
+  }
+
+  private int mostSnapshots() {
+    int inAll = layout.copies().stream().mapToInt(this::scansForTheDistance).sum();
+    return SNAPSHOT_PIECES_EACH * readers().size() * inAll / layout.copies().size();
+  }
+
   private void startSnapshots() {
     while (!waitingSnapshots.isEmpty()
-        && snapshotsRunning < SNAPSHOT_PIECES_EACH * readers().size()) {
+        && snapshotsRunning < mostSnapshots()) {
       snapshotsRunning++;
       waitingSnapshots.remove().run();
     }

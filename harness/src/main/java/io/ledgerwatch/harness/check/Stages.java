@@ -30,8 +30,13 @@ record Stages(Windows windows, Auditors auditors, long delayNanos, long now) {
     // A new deputy that starts over is no queue either.
     boolean fed =
         joined == furthest && windows.after(joined).stream().limit(1).anyMatch(this::hasReceipts);
-    all.add(stage("ledger", false, furthest, fed ? 0 : now, false));
+    // The join comes after a window has been read, and takes about as many calls.
+    all.add(stage("ledger", false, furthest, fed ? 0 : now, false).behindALink(2 * nearest(histories)));
     return all;
+  }
+
+  private static long nearest(List<Stage> copies) {
+    return copies.stream().mapToLong(Stage::linkNanos).min().orElse(0);
   }
 
   private boolean hasReceipts(Window window) {
@@ -48,7 +53,8 @@ record Stages(Windows windows, Auditors auditors, long delayNanos, long now) {
   /** A store that commits heartbeats has some copy that shows them, so that one has no excuse. */
   private static Stage foremost(String name, List<Stage> copies) {
     Stage best = copies.stream().min(Comparator.comparingLong(Stage::lagNanos)).orElseThrow();
-    return new Stage(name, best.snapshots(), best.reachedAt(), best.lagNanos(), 0, false);
+    return new Stage(name, best.snapshots(), best.reachedAt(), best.lagNanos(), 0, false)
+        .behindALink(nearest(copies));
   }
 
   private Stage stage(

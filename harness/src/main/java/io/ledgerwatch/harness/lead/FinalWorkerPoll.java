@@ -4,6 +4,7 @@ import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Witnesses;
+import io.ledgerwatch.harness.worker.Holdup;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * that is gone bars nothing by itself, but replies that a pass needs are waited for.
  */
 final class FinalWorkerPoll {
+  private static final int LEAST_HOLDUP_PERCENT = 10;
+
   /**
    * A node is gone if neither it nor its launcher speaks for so long. Its disk may still turn up.
    */
@@ -84,5 +87,14 @@ final class FinalWorkerPoll {
   /** Whether nobody has more to say, and the log's status is newer than their last word. */
   boolean isQuiet() {
     return quietSince != null && log.statusAskedAt() - quietSince > 0;
+  }
+
+  /** A sentence on what the workers waited for; empty if that took little of their time. */
+  String holdup() {
+    return workers
+        .holdup()
+        .filter(one -> one.percent() >= LEAST_HOLDUP_PERCENT)
+        .map(Holdup::describe)
+        .orElse("");
   }
 }

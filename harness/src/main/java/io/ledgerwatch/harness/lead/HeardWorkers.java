@@ -2,12 +2,15 @@ package io.ledgerwatch.harness.lead;
 
 import io.ledgerwatch.audit.RunState.Waits;
 import io.ledgerwatch.harness.time.Effort;
+import io.ledgerwatch.harness.worker.Holdup;
 import io.ledgerwatch.harness.worker.Load;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -91,6 +94,16 @@ public final class HeardWorkers {
 
   long readsNotJudged() {
     return nodes.values().stream().mapToLong(heard -> heard.status().readsNotJudged()).sum();
+  }
+
+  /** That of the median node, by how long it was held up. */
+  Optional<Holdup> holdup() {
+    List<Holdup> all =
+        nodes.values().stream()
+            .flatMap(heard -> Stream.ofNullable(heard.status().holdup()))
+            .sorted(Comparator.comparingInt(Holdup::percent))
+            .toList();
+    return all.stream().skip(all.size() / 2).findFirst();
   }
 
   Waits waits() {

@@ -148,7 +148,7 @@ final class Prover {
                   "%,d transfers committed, and a pass needs %,.0f. All of them were verified. %s",
                   counts.committed(),
                   Math.ceil(needed),
-                  keeper.view().gauges().pace().advice())));
+                  keeper.view().gauges().pace().advice(witnesses.holdup()))));
     }
     return gaps;
   }

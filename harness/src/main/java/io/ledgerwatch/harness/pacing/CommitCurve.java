@@ -7,17 +7,33 @@ import java.util.TreeMap;
 
 /** A count of transfers at each recent moment. */
 final class CommitCurve {
+  /** The seconds in which the highest rate is forgotten by a factor of e. */
+  private static final double MEMORY_SECONDS = 60;
 
   private final NavigableMap<Long, Long> counts = new TreeMap<>();
   private final long keptNanos;
+  private double highest;
 
   CommitCurve(Duration kept) {
     keptNanos = kept.toNanos();
   }
 
   void add(long now, long committed) {
+    double passed = counts.isEmpty() ? 0 : (now - counts.lastKey()) / 1e9;
     counts.put(now, committed);
+    highest =
+        Math.max(perSecond(Duration.ofSeconds(1)), highest * Math.exp(-passed / MEMORY_SECONDS));
     counts.headMap(now - keptNanos).clear();
+  }
+
+  /** Whether the count had begun by then. */
+  boolean knows(long nanos) {
+    return counts.firstKey() < nanos;
+  }
+
+  /** The highest rate of late. */
+  double highestPerSecond() {
+    return highest;
   }
 
   long at(long nanos) {

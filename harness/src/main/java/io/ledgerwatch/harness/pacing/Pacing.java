@@ -12,7 +12,6 @@ import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.lead.HeardWorkers;
 import io.ledgerwatch.harness.lead.Heartbeats;
 import io.ledgerwatch.harness.lead.Pin;
-import io.ledgerwatch.harness.lead.ReaderWatch;
 import io.ledgerwatch.harness.reads.Reading;
 import io.ledgerwatch.harness.worker.Load;
 import io.ledgerwatch.wire.Loop;
@@ -60,7 +59,7 @@ public final class Pacing {
     this.heartbeats = heartbeats;
     this.pin = pin;
     this.workers = workers;
-    throttle = new Throttle(spec, before);
+    throttle = new Throttle(spec, before, loop.nanoTime());
     readers = new ReaderWatch(Roster.of(spec).isLarge());
     ledSince = loop.nanoTime();
     seenAt = ledSince;

@@ -96,6 +96,11 @@ record Area(
     return slices;
   }
 
+  /** Whether this node reads the area only once all of its usual readers are gone. */
+  boolean isLastResort(String node) {
+    return readers.getOrDefault(node, 0) >= CANDIDATES_PATIENCE;
+  }
+
   boolean wholeCopy() {
     return parts == 1;
   }

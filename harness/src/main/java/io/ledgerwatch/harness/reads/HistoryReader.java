@@ -108,7 +108,7 @@ final class HistoryReader implements Reader {
     this.sweeps = sweeps;
     this.position = position;
 
-    slices = new Slices(spec.bank().keys(), loop::nanoTime);
+    slices = new Slices(spec.bank().keys(), Roster.of(spec).isLarge(), loop::nanoTime);
     hasTheBankAt = at -> at >= listener.verifiedPosition(copy.copy());
     lists = new Lists(copy, loop, suspects);
     tallies = new ListTallies(spec, area, copy, loop, listener::listed, position);
@@ -147,13 +147,18 @@ final class HistoryReader implements Reader {
     long lag = loop.nanoTime() - steppedAt;
     // A list that takes longer still may be hanging, and no wait of the load would end that.
     boolean fallsBehind =
-        isSlow(lag, waitAfterNanos)
+        takesLong(lag, waitAfterNanos)
             && lag < MAX_LAG_NANOS
             && slices.changesIn(lag) > Slices.MANY_CHANGES;
     return !failed && sweeps.isAnswered() && (fallsBehind || sweeps.isBehind());
   }
 
-  private boolean isSlow(long stepNanos, long limitNanos) {
+  @Override
+  public boolean isSlow() {
+    return slices.isBehind() || sweeps.isBehind();
+  }
+
+  private boolean takesLong(long stepNanos, long limitNanos) {
     return stepNanos >= Math.max(limitNanos, CALLS_IN_A_STEP * callNanos);
   }
 
@@ -175,7 +180,7 @@ final class HistoryReader implements Reader {
         || partitions.stream().allMatch(PartitionReader::isEmpty)) {
       owedList.excuse();
     }
-    boolean late = isSlow(owedList.nanos(), Sweeps.BRIEF_FAULT_NANOS);
+    boolean late = takesLong(owedList.nanos(), Sweeps.BRIEF_FAULT_NANOS);
     sweeps.lacksAList(late);
     standIn = late ? Objects.requireNonNullElseGet(standIn, plainReader) : null;
     if (standIn != null) {
@@ -250,7 +255,7 @@ final class HistoryReader implements Reader {
             backlog.listed((double) longest(listed) / most, through == newest);
             caughtUpAt = through == newest ? askedAt : caughtUpAt;
             measure(listed, count, startedAt);
-            boolean inTime = !isSlow(loop.nanoTime() - startedAt, Sweeps.BRIEF_FAULT_NANOS);
+            boolean inTime = !takesLong(loop.nanoTime() - startedAt, Sweeps.BRIEF_FAULT_NANOS);
             boolean readAll = take(listed, count, most, after, through, through == newest);
             // With few changes it is the store that is slow, and less load would not help.
             sweeps.stepped(!(inTime && readAll) && size(listed) > Slices.MANY_CHANGES);

@@ -11,6 +11,11 @@ interface Reader {
   /** Takes the position that another node's reader of the same area has reached. */
   default void anotherIsAt(long position) {}
 
+  /** Whether its steps are so slow that another node might do better. */
+  default boolean isSlow() {
+    return false;
+  }
+
   /** Whether it is so far behind the load that it would read further commits too late. */
   default boolean needsLoadToWait() {
     return false;

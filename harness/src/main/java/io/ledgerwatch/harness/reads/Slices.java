@@ -45,6 +45,7 @@ public final class Slices {
 
   private final KeyRange accounts;
   private final LongSupplier nanoTime;
+  private final long slowNanos;
   private long rate;
   private long measured;
   private long measuredFrom;
@@ -53,7 +54,12 @@ public final class Slices {
   private long restNanos;
   private long restsUntil;
 
-  Slices(KeyRange accounts, LongSupplier nanoTime) {
+  /**
+   * In a fleet a call waits for a machine's one core, and two calls take as long as a slow step does
+   * elsewhere. Thinner slices would not quicken those, and would only read less.
+   */
+  Slices(KeyRange accounts, boolean fleet, LongSupplier nanoTime) {
+    slowNanos = fleet ? SLOW_AT_MOST_NANOS : SLOW_NANOS;
     this.accounts = accounts;
     this.nanoTime = nanoTime;
     measuredFrom = nanoTime.getAsLong();
@@ -117,7 +123,7 @@ public final class Slices {
     }
     boolean slow =
         count < MOST
-            ? ofAccounts > MANY_CHANGES && now - startedAt > SLOW_NANOS
+            ? ofAccounts > MANY_CHANGES && now - startedAt > slowNanos
             : ofAccounts + others > MANY_CHANGES && now - startedAt > SLOW_AT_MOST_NANOS;
     slowSteps = slow ? slowSteps + 1 : 0;
     keptUpAt = slow ? keptUpAt : now;

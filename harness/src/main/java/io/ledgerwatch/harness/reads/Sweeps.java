@@ -58,6 +58,7 @@ final class Sweeps {
 
   private int missedInARow;
   private boolean lacksAList;
+  private boolean latenessExcused;
   private boolean hasRead;
   private boolean hasCovered;
   private boolean askedHere;
@@ -180,8 +181,13 @@ final class Sweeps {
     return new BalanceChange.Serial(origin, ++changes);
   }
 
+  /** While another node may yet do better, a late step is not held against the load. */
+  void excuseLateness(boolean excused) {
+    latenessExcused = excused;
+  }
+
   void late() {
-    add(Map.of(Count.LATE_STEPS, 1L));
+    add(Map.of(Count.LATE_STEPS, latenessExcused ? 0L : 1L));
   }
 
   /**

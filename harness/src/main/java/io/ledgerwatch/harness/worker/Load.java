@@ -80,6 +80,7 @@ public interface Load {
    * @param slotsBehind whether a slot keeps lacking a transfer that the store had acknowledged
    * @param awaitsAudit whether every stream waits for a slot whose receipt is not verified yet
    * @param readsNotJudged answers to this process that looked wrong, with no way to tell
+   * @param holdup null until it has stopped
    */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   record Status(
@@ -94,7 +95,8 @@ public interface Load {
       List<Transfer> marks,
       boolean slotsBehind,
       boolean awaitsAudit,
-      long readsNotJudged) {
+      long readsNotJudged,
+      @Nullable Holdup holdup) {
     /** A leader reads thousands a second, so what is empty is not sent. */
     public Status {
       outlived = Objects.requireNonNullElse(outlived, List.of());
@@ -115,7 +117,8 @@ public interface Load {
           List.of(),
           slotsBehind,
           awaitsAudit,
-          readsNotJudged);
+          readsNotJudged,
+          holdup);
     }
   }
 }

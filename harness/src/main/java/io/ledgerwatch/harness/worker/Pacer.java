@@ -53,7 +53,6 @@ final class Pacer {
   /** Makes up for the transfers that are still owed or in flight when the load ends. */
   private static final double HEAD_START_SECONDS = 0.1;
 
-  private static final long SLOW_STORE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_YIELD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -160,11 +159,11 @@ final class Pacer {
   }
 
   /** What the next round waits for, if it is not due. */
-  TimeSpent.Hold hold(long now) {
+  Holdup.Cause hold(long now) {
     if (!runs(now)) {
-      return TimeSpent.Hold.PAUSE;
+      return Holdup.Cause.PAUSE;
     }
-    return held ? TimeSpent.Hold.READERS : hasRoom() ? TimeSpent.Hold.RATE : TimeSpent.Hold.ANSWERS;
+    return held ? Holdup.Cause.READERS : hasRoom() ? Holdup.Cause.RATE : Holdup.Cause.ANSWERS;
   }
 
   int roundSize() {
@@ -198,7 +197,7 @@ final class Pacer {
     double memory = chains ? 0 : MEMORY;
     recentAttempts = recentAttempts * memory + size;
     recentCommits = recentCommits * memory + committed;
-    if (storeNanos > SLOW_STORE_NANOS || recentCommits < recentAttempts * MIN_SHARE) {
+    if (limit.isSlow(storeNanos) || recentCommits < recentAttempts * MIN_SHARE) {
       limit.shrink(size);
     } else if (committed > 0 && size * 2 > largestRound()) {
       limit.grow(size);

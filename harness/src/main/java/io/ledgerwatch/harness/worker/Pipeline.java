@@ -132,7 +132,7 @@ final class Pipeline {
       wait = pacer.nanosUntilDue(loop.nanoTime());
     }
     long now = loop.nanoTime();
-    spent.heldBy(wait == 0 ? TimeSpent.Hold.SLOTS : pacer.hold(now), now);
+    spent.heldBy(wait == 0 ? Holdup.Cause.SLOTS : pacer.hold(now), now);
     if (wait > 0 && wait < Workers.TICK.toNanos() && !alarmSet) {
       alarmSet = true;
       loop.schedule(
@@ -258,6 +258,7 @@ final class Pipeline {
   private void finish(Round round, List<StreamReplies> replies, long readAt, long sentAt) {
     logOutcomes(round, replies);
     acknowledged += round.committed();
+    spent.ended(round.size(), round.committed());
     long now = loop.nanoTime();
     boolean ofTrickle = trickling.remove(round);
     if (!ofTrickle) {

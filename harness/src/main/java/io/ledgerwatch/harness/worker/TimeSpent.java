@@ -1,27 +1,16 @@
 package io.ledgerwatch.harness.worker;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Where a worker node's time goes: what its next round waits for, and what its rounds do. */
 final class TimeSpent {
-  /** Why no further round starts. */
-  enum Hold {
-    /** Load is paused, or has not begun. */
-    PAUSE,
-    /** The ordered rate is met. */
-    RATE,
-    READERS,
-    /** As many attempts as are allowed are at the log or the store. */
-    ANSWERS,
-    /** No stream has a free receipt slot. */
-    SLOTS
-  }
-
   /** The steps of a round, in order. */
   enum Step {
     LOG,
@@ -29,17 +18,19 @@ final class TimeSpent {
     COMMIT
   }
 
-  private final Map<Hold, Long> heldNanos = new EnumMap<>(Hold.class);
+  private final Map<Holdup.Cause, Long> heldNanos = new EnumMap<>(Holdup.Cause.class);
   private final Map<Step, LongSummaryStatistics> stepNanos = new EnumMap<>(Step.class);
-  private Hold hold = Hold.PAUSE;
+  private Holdup.Cause hold = Holdup.Cause.PAUSE;
   private long heldAt;
+  private long attempts;
+  private long commits;
 
   TimeSpent(long now) {
     heldAt = now;
   }
 
   /** Notes what the next round waits for from now on. */
-  void heldBy(Hold next, long now) {
+  void heldBy(Holdup.Cause next, long now) {
     heldNanos.merge(hold, now - heldAt, Long::sum);
     hold = next;
     heldAt = now;
@@ -49,6 +40,27 @@ final class TimeSpent {
     times(step).accept(nanos);
   }
 
+  /** Takes the attempts of a round that has ended, and how many of them committed. */
+  void ended(int size, int committed) {
+    attempts += size;
+    commits += committed;
+  }
+
+  Holdup holdup() {
+    Holdup.Cause longest =
+        Stream.of(Holdup.Cause.ANSWERS, Holdup.Cause.SLOTS, Holdup.Cause.READERS)
+            .max(Comparator.comparingLong(this::nanos))
+            .orElseThrow();
+    long all = heldNanos.values().stream().mapToLong(nanos -> nanos).sum() - nanos(Holdup.Cause.PAUSE);
+    return new Holdup(
+        longest,
+        (int) (100 * nanos(longest) / Math.max(1, all)),
+        millis(Step.LOG),
+        millis(Step.READ),
+        millis(Step.COMMIT),
+        (int) (100 * (attempts - commits) / Math.max(1, attempts)));
+  }
+
   /** A line for the node's log, which {@code tools/time_table} reads. Pauses are left out. */
   String describe() {
     String rounds =
@@ -56,12 +68,20 @@ final class TimeSpent {
             .map(step -> figure(step, (long) times(step).getAverage()))
             .collect(Collectors.joining(" "));
     String holds =
-        Arrays.stream(Hold.values())
-            .filter(one -> one != Hold.PAUSE)
-            .map(one -> figure(one, heldNanos.getOrDefault(one, 0L)))
+        Arrays.stream(Holdup.Cause.values())
+            .filter(one -> one != Holdup.Cause.PAUSE)
+            .map(one -> figure(one, nanos(one)))
             .collect(Collectors.joining(" "));
     return "Milliseconds of a mean round: %s; in which the next round waited for: %s"
         .formatted(rounds, holds);
+  }
+
+  private long nanos(Holdup.Cause cause) {
+    return heldNanos.getOrDefault(cause, 0L);
+  }
+
+  private long millis(Step step) {
+    return Math.round(times(step).getAverage() / 1e6);
   }
 
   private LongSummaryStatistics times(Step step) {

@@ -114,7 +114,8 @@ public final class Workers implements Load {
         stopped || handIns.arePending() ? handIns.marks() : List.of(),
         slots.isBehind(),
         streams.awaitAudit(),
-        reads.notJudged());
+        reads.notJudged(),
+        stopped ? pipeline.timeSpent().holdup() : null);
   }
 
   public Acknowledgements acknowledgements() {

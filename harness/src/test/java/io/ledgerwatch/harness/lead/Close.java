@@ -187,7 +187,7 @@ final class Close implements IntentLogKeeper, FactKeeper.Shelf {
               List.of(),
               false,
               false,
-              0));
+              0, null));
     }
     if (polling) {
       log.round();

@@ -14,7 +14,7 @@ class FleetReadPaceTest {
   @Test
   void oneSlowReaderOfAHundredLowersNothing() {
     CommitCurve commits = new CommitCurve(Duration.ofMinutes(1));
-    ReadPace pace = new ReadPace(commits);
+    ReadGauge pace = new ReadGauge(commits, 0);
     List<AreaReading> areas = new ArrayList<>(Collections.nCopies(100, late(0)));
 
     for (int second = 0; second < 10; second++) {

@@ -15,7 +15,7 @@ class ReadPaceTest {
   private static final int TICK_MILLIS = 50;
 
   private final Throttle throttle =
-      new Throttle(Specs.of(new Bank(1, 100, 1000, 0, 5), 2, 0, 2, 1, 3), Pace.NONE);
+      new Throttle(Specs.of(new Bank(1, 100, 1000, 0, 5), 2, 0, 2, 1, 3), Pace.NONE, 0);
   private long millis;
   private double committed;
   private long lateSteps;

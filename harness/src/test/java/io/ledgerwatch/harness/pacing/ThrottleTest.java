@@ -56,7 +56,7 @@ class ThrottleTest {
   }
 
   private static Throttle throttle(long rate) {
-    return new Throttle(Specs.of(new Bank(1, 100, 1000, 0, 5), 2, rate, 2, 1, 3), Pace.NONE);
+    return new Throttle(Specs.of(new Bank(1, 100, 1000, 0, 5), 2, rate, 2, 1, 3), Pace.NONE, 0);
   }
 
   /** The mean rate of the load. */

@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -84,6 +85,9 @@ public final class MisreadStore {
 
   /** What a list of changes takes besides. */
   Duration listTime = Duration.ZERO;
+
+  /** The nodes to which it does. */
+  Predicate<String> listsSlowlyTo = node -> true;
 
   /** And for each of its changes. */
   Duration timeOfAChange = Duration.ZERO;
@@ -286,7 +290,7 @@ public final class MisreadStore {
             return (range.equals(KeyRange.table(Keys.RECEIPTS))
                     ? receiptsListed
                     : CompletableFuture.completedFuture(null))
-                .thenCompose(due -> call(() -> changes(range, after, through), listTime))
+                .thenCompose(due -> call(() -> changes(range, after, through), listsSlowlyTo.test(node.self()) ? listTime : Duration.ZERO))
                 .thenCompose(this::carry)
                 .thenAccept(pages);
           });

@@ -749,6 +749,30 @@ class ReadersTest {
   }
 
   @Test
+  void aFleetsSlowReaderHandsItsAreaOnAndOnlyASlowCopyLowersTheLoad() {
+    spec = Specs.of(BANK, 1, 500, 1, 1, 18);
+    start(1, CopyKind.MEMBER, false);
+    Roster.of(spec).relayed().forEach(this::startNode);
+    run(3000);
+    store.historyReaders.clear();
+    run(500);
+    Set<String> slow = Set.copyOf(store.historyReaders.get("primary"));
+
+    store.listsSlowlyTo = slow::contains;
+    store.listTime = Duration.ofMillis(500);
+    world.start("more load").every(Duration.ofMillis(20), () -> transfer(120));
+    run(4000);
+    store.historyReaders.clear();
+    run(1000);
+    assertThat(store.historyReaders.get("primary")).hasSize(1).doesNotContainAnyElementsOf(slow);
+    assertThat(facts.lateSteps()).isZero();
+
+    store.listsSlowlyTo = node -> true;
+    run(3000);
+    assertThat(facts.lateSteps()).isPositive();
+  }
+
+  @Test
   void aSecondAndAHalfInWhichNoReaderAskedIsOwed() {
     start(1, CopyKind.MEMBER, false);
     NODES.forEach(node -> world.node(node).pause());

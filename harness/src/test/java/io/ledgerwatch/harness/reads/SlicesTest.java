@@ -14,7 +14,7 @@ class SlicesTest {
   private static final long STEP_NANOS = 40_000_000;
 
   private long now;
-  private final Slices slices = new Slices(ACCOUNTS, () -> now);
+  private final Slices slices = new Slices(ACCOUNTS, false, () -> now);
 
   /** Two seconds of steps under so many transfers a second. */
   private int countUnder(long rate, long stepNanos) {

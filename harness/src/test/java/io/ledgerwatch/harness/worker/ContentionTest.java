@@ -76,6 +76,13 @@ class ContentionTest {
     assertThat(shareCommitted(100_000, 2, 1000, 1, 40)).isBetween(leastShare, mostShare);
   }
 
+  /** At 2,048 attempts a node, these rounds would carry under half of the rate. */
+  @Test
+  void aStoreThatIsFarAwayGetsMoreRoundsAtOnce() {
+    store.takeChains();
+    assertThat(shareCommitted(1_000_000, 0, 8000, 2, 900)).isBetween(0.8, 1.02);
+  }
+
   private double shareCommitted(
       long accounts, double skew, long rate, int nodes, long commitMillis) {
     RunSpec spec = Specs.of(new Bank(1, accounts, accounts * 100, skew, 5), 16, rate, nodes, 1, 1);

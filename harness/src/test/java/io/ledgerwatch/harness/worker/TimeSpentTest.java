@@ -10,9 +10,9 @@ class TimeSpentTest {
   @Test
   void eachWaitCountsUntilTheNextAndAPauseCountsForNothing() {
     TimeSpent spent = new TimeSpent(0);
-    spent.heldBy(TimeSpent.Hold.RATE, 100 * MILLISECOND);
-    spent.heldBy(TimeSpent.Hold.SLOTS, 130 * MILLISECOND);
-    spent.heldBy(TimeSpent.Hold.PAUSE, 137 * MILLISECOND);
+    spent.heldBy(Holdup.Cause.RATE, 100 * MILLISECOND);
+    spent.heldBy(Holdup.Cause.SLOTS, 130 * MILLISECOND);
+    spent.heldBy(Holdup.Cause.PAUSE, 137 * MILLISECOND);
     spent.took(TimeSpent.Step.READ, 2 * MILLISECOND);
     spent.took(TimeSpent.Step.READ, 4 * MILLISECOND);
 

@@ -1,4 +1,4 @@
-package io.ledgerwatch.harness.lead;
+package io.ledgerwatch.harness.pacing;
 
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
@@ -14,18 +14,18 @@ import java.util.stream.IntStream;
  * Notices when no node asks some part of the store for single rows, so that a brief wrong read
  * there would be missed. Each question changes that area's record, whether or not it is answered.
  */
-public final class ReaderWatch {
+final class ReaderWatch {
   private final long patienceNanos;
   private List<AreaReading> areas = List.of();
   private long[] changedAt = {};
   private long seenAt;
 
   /** A fleet's readers tell the leader through relays, and its last resorts wait five seconds. */
-  public ReaderWatch(boolean fleet) {
+  ReaderWatch(boolean fleet) {
     patienceNanos = Duration.ofSeconds(fleet ? 15 : 5).toNanos();
   }
 
-  public void see(long now, Reading reading) {
+  void see(long now, Reading reading) {
     List<AreaReading> before = areas;
     areas = reading.areas();
     changedAt = Arrays.copyOf(changedAt, areas.size());
@@ -38,7 +38,7 @@ public final class ReaderWatch {
   }
 
   /** Why the load must pause until a reader is back. */
-  public Optional<Reason> hindrance() {
+  Optional<Reason> hindrance() {
     return IntStream.range(0, areas.size())
         .filter(i -> seenAt - changedAt[i] > patienceNanos)
         .mapToObj(

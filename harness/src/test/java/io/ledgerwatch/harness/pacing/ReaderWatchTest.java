@@ -1,4 +1,4 @@
-package io.ledgerwatch.harness.lead;
+package io.ledgerwatch.harness.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -9,7 +9,7 @@ import java.util.function.DoubleBinaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** Ten minutes at the top speed of a store, with snapshots whose times vary by a quarter. */
-class SnapshotWatchTest {
+class SnapshotGaugeTest {
   private static final double STORE_RATE = 10_000;
   private static final int TICKS_PER_SECOND = 10;
   private static final int TICKS = 600 * TICKS_PER_SECOND;
@@ -38,12 +38,12 @@ class SnapshotWatchTest {
   @Test
   void aSnapshotThatWaitsForTheStoreToReturnLimitsNothing() {
     CommitCurve commits = new CommitCurve(Duration.ofMinutes(10));
-    SnapshotWatch watch = new SnapshotWatch(commits);
+    SnapshotGauge watch = new SnapshotGauge(commits, 0);
     for (long second = 0; second < 40; second++) {
       long now = second * 1_000_000_000;
       commits.add(now, 1000 * (Math.min(second, 3) + Math.max(0, second - 33)));
       watch.see(stage(0, now), true, now);
-      assertThat(watch.allowed()).isInfinite();
+      assertThat(watch.rate().allowed()).isInfinite();
     }
   }
 
@@ -62,14 +62,14 @@ class SnapshotWatchTest {
     SplittableRandom random = new SplittableRandom(seed);
     CommitCurve commits = new CommitCurve(Duration.ofMinutes(10));
     commits.add(0, 0);
-    SnapshotWatch watch = new SnapshotWatch(commits);
+    SnapshotGauge watch = new SnapshotGauge(commits, 0);
     double committed = 0;
     double left = 1;
     long reachedAt = 0;
     int late = 0;
     for (int tick = 1; tick <= TICKS; tick++) {
       long now = tick * 1_000_000_000L / TICKS_PER_SECOND;
-      double rate = Math.min(STORE_RATE, watch.allowed());
+      double rate = Math.min(STORE_RATE, watch.rate().allowed());
       committed += rate / TICKS_PER_SECOND;
       commits.add(now, (long) committed);
       left -= 1 / seconds.applyAsDouble(now / 1e9, rate / STORE_RATE) / TICKS_PER_SECOND;
