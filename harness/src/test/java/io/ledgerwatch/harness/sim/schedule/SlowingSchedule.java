@@ -111,7 +111,10 @@ public final class SlowingSchedule extends PacedSchedule {
           if (rest > 0) {
             starve(done, since, rest);
           } else {
-            lastScanMillis = (world.nowNanos() - since) / World.MILLISECOND;
+            // Once reading is quick again, a repeat answers first, and nobody waits for this scan.
+            if (share() > 0) {
+              lastScanMillis = (world.nowNanos() - since) / World.MILLISECOND;
+            }
             done.complete(null);
           }
         });
