@@ -49,6 +49,7 @@ public record Pace(
         holdup.isEmpty()
             ? "The store set the pace: it committed fewer transfers than it was offered."
             : "The workers' waits set the pace. " + holdup;
-    return cause + " Lower load.rate or pass.min_load, or set load.rate = \"max\". If many transfers aborted, add accounts or lower the skew.";
+    return cause
+        + " Lower load.rate or pass.min_load, or set load.rate = \"max\". If many transfers aborted, add accounts or lower the skew.";
   }
 }

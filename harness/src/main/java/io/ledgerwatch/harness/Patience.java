@@ -52,8 +52,8 @@ public final class Patience {
 
   /**
    * The whole tenths of a second that the links to a copy add to each answer. Busy auditors delay
-   * every copy alike, and not every answer. So this is the time by which the copy answers later than
-   * the nearest, or else the time that even the quickest of its last few answers took.
+   * every copy alike, and not every answer. So this is the time by which the copy answers later
+   * than the nearest, or else the time that even the quickest of its last few answers took.
    */
   public int tenthsAway(String copy) {
     long nearest = steadyTrips.values().stream().mapToLong(nanos -> nanos).min().orElse(0);

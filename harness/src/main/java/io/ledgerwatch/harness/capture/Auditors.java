@@ -385,8 +385,7 @@ public final class Auditors {
   }
 
   private void startSnapshots() {
-    while (!waitingSnapshots.isEmpty()
-        && snapshotsRunning < mostSnapshots()) {
+    while (!waitingSnapshots.isEmpty() && snapshotsRunning < mostSnapshots()) {
       snapshotsRunning++;
       waitingSnapshots.remove().run();
     }

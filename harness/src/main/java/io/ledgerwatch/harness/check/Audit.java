@@ -209,7 +209,7 @@ public final class Audit {
       long age = ages.ceilingEntry(passed.ordinal()).getValue();
       Window window = inherit(new WindowEnd(passed.heartbeat(), passed.snapshot(), age));
       // The progress can move only to where the ledger check was saved.
-      window.common = passed.common() || ledger.isSavedAt(window);
+      window.common = passed.common() || (passed.snapshot() && ledger.isSavedAt(window));
       lastCommon = window.common ? window.ordinal() : lastCommon;
       windows.add(delayed.remove());
       step.reads()

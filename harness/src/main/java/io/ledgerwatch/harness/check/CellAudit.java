@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The leader's side of one cell's ledger check: it appoints the deputy, tells it which receipts
- * come next, and keeps what it reports. A new deputy starts from the cell's last cleared snapshot.
+ * come next, and keeps what it reports. A new deputy starts from the cell's last cleared snapshot
+ * or checkpoint.
  */
 final class CellAudit {
   private static final Logger LOG = LoggerFactory.getLogger(CellAudit.class);
@@ -284,7 +285,7 @@ final class CellAudit {
         });
   }
 
-  /** What the deputy had done beyond the last cleared snapshot is done again. */
+  /** What the deputy had done beyond its last cleared state is done again. */
   private void dismiss(Post old) {
     old.scope.close();
     post = null;
@@ -333,7 +334,7 @@ final class CellAudit {
         tallied.values().stream().mapToLong(count -> count).sum(),
         due == null ? 0 : due.getValue(),
         copy != null && layout.isNumbered(copy) && layout.repliesHavePositions(),
-        end.snapshot || end.spare);
+        end.snapshot || end.spare || end.checkpoint);
   }
 
   private void hear(Post current, Order order, Report report) {

@@ -132,7 +132,12 @@ final class CopyAudit {
     checked = window;
     Piece history = Piece.history(copy, KeyRange.ALL, read.after(), position);
     checks.history(copy, window, new TalliedRead(layout.split(history), read.history()));
-    if (read.snapshot() != null) {
+    if (read.snapshot() == null) {
+      if (window.snapshot) {
+        unsnapped.add(window);
+      }
+    } else {
+      unsnapped.clear();
       snapped = window;
       Piece accounts = Piece.snapshot(copy, KeyRange.table(Keys.ACCOUNTS), position);
       checks.snapshot(copy, window, new TalliedRead(layout.split(accounts), read.snapshot()));

@@ -6,11 +6,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Keeps the {@link PassedWindows} in the facts up to date, for the next leader. */
 final class Handover {
   /** A new leader reads fewer windows than this in moments, so they are not worth saving. */
   private static final int LEAST_WINDOWS = 32;
+
+  /** Unless they have more transfers than this. */
+  private static final long LEAST_TRANSFERS = 1_000_000;
 
   /** Every auditor writes its facts whole, a few times a second. */
   private static final long MOST_BYTES = 2 << 20;
@@ -29,7 +33,10 @@ final class Handover {
     this.keeper = keeper;
   }
 
-  /** Saves the work up to the last snapshot that the ledger check has cleared, if that is new. */
+  /**
+   * Saves the work up to the last snapshot or checkpoint that the ledger check has cleared, if that
+   * is new.
+   */
   void advance() {
     long verified = windows.verified().ordinal();
     PassedWindows saved = keeper.facts().part(PassedWindows.NONE);
@@ -38,13 +45,24 @@ final class Handover {
     }
     long cleared = ledger.cleared();
     Window end =
-        windows.reach(
-            window -> window.isSound() && window.ordinal() <= cleared,
-            window -> !window.snapshots.isEmpty() && ledger.isSavedAt(window));
-    if (end.ordinal() > Math.max(lookedAt, verified + LEAST_WINDOWS)) {
+        windows.reach(window -> window.isSound() && window.ordinal() <= cleared, this::isAStart);
+    if (end.ordinal() > Math.max(lookedAt, verified)
+        && (end.ordinal() > verified + LEAST_WINDOWS || transfersUpTo(end) > LEAST_TRANSFERS)) {
       lookedAt = end.ordinal();
       save(end);
     }
+  }
+
+  private boolean isAStart(Window window) {
+    return (window.snapshot || window.checkpoint) && ledger.isSavedAt(window);
+  }
+
+  private long transfersUpTo(Window end) {
+    return windows.unverified().stream()
+        .filter(window -> window.ordinal() <= end.ordinal())
+        .flatMap(window -> window.histories.values().stream().limit(1))
+        .mapToLong(history -> history.total().transfers().count())
+        .sum();
   }
 
   private void save(Window end) {
@@ -55,20 +73,30 @@ final class Handover {
       }
     }
     if (passed.stream().mapToLong(one -> one.tallies().length()).sum() <= MOST_BYTES) {
-      PassedWindows.Joined joined = PassedWindows.Joined.of(end, ledger.savedAt(end).orElseThrow());
-      keeper.learn(
-          Facts.of(new PassedWindows(windows.verified().ordinal(), passed, List.of(joined))));
+      Stream<Window> next =
+          windows.unverified().stream()
+              .filter(window -> window.ordinal() < end.ordinal())
+              .filter(window -> window.snapshot && ledger.isSavedAt(window))
+              .limit(1);
+      List<PassedWindows.Joined> joined =
+          Stream.concat(next, Stream.of(end))
+              .map(window -> PassedWindows.Joined.of(window, ledger.savedAt(window).orElseThrow()))
+              .toList();
+      keeper.learn(Facts.of(new PassedWindows(windows.verified().ordinal(), passed, joined)));
     }
   }
 
-  /** A history with a gap is left out, so the next leader reads that copy again from there. */
+  /**
+   * A history with a gap is left out, so the next leader reads that copy again from there. It also
+   * takes the snapshots that have not been read yet.
+   */
   private Map<String, PassedWindow.Read> reads(Window window) {
     Map<String, PassedWindow.Read> reads = new HashMap<>();
     copies.forEach(
         (copy, audit) -> {
           TalliedRead history = window.histories.getOrDefault(copy, TalliedRead.GAP);
           TalliedRead snapshot = window.snapshots.get(copy);
-          if (!history.isGap() && window.ordinal() <= audit.checkedThrough()) {
+          if (!history.isGap() && window.ordinal() <= audit.historyThrough()) {
             reads.put(
                 copy,
                 new PassedWindow.Read(

@@ -14,9 +14,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The work that was done beyond the progress, while a copy that is down or late holds that back. A
- * new leader makes the checks again on these tallies, and so need not read minutes of history
- * before it sees the present. They verify nothing by themselves.
+ * The work that was done beyond the progress, while a copy that is down or late, or the wait for
+ * the next snapshot, holds that back. A new leader makes the checks again on these tallies, and so
+ * need not read minutes of history before it sees the present. They verify nothing by themselves.
  *
  * @param verified nothing up to this heartbeat is needed any more
  * @param windows in order
@@ -37,10 +37,14 @@ public record PassedWindows(long verified, List<PassedWindow> windows, List<Join
           .thenComparing(PassedWindow::common)
           .thenComparingLong(one -> one.heartbeat().nonce());
 
-  /** The ledger check at a snapshot that it has cleared. As text, two of them can be compared. */
-  record Joined(Heartbeat heartbeat, String json) {
+  /**
+   * The ledger check at a window that it has cleared. As text, two of them can be compared.
+   *
+   * @param checkpoint whether the window has no snapshot, so that the progress cannot move there
+   */
+  public record Joined(Heartbeat heartbeat, String json, boolean checkpoint) {
     static Joined of(Window window, Join.State state) {
-      return new Joined(window.heartbeat, Json.MAPPER.writeValueAsString(state));
+      return new Joined(window.heartbeat, Json.MAPPER.writeValueAsString(state), !window.snapshot);
     }
 
     long ordinal() {
@@ -60,7 +64,11 @@ public record PassedWindows(long verified, List<PassedWindow> windows, List<Join
     return new PassedWindows(
         through,
         after(through, windows, other.windows, PassedWindow::ordinal, FULLER),
-        all.size() > 2 ? List.of(all.get(0), all.get(all.size() - 1)) : all);
+        Stream.concat(
+                all.stream().filter(one -> !one.checkpoint).limit(1),
+                all.stream().skip(Math.max(0, all.size() - 1)))
+            .distinct()
+            .toList());
   }
 
   @Override

@@ -31,7 +31,8 @@ record Stages(Windows windows, Auditors auditors, long delayNanos, long now) {
     boolean fed =
         joined == furthest && windows.after(joined).stream().limit(1).anyMatch(this::hasReceipts);
     // The join comes after a window has been read, and takes about as many calls.
-    all.add(stage("ledger", false, furthest, fed ? 0 : now, false).behindALink(2 * nearest(histories)));
+    all.add(
+        stage("ledger", false, furthest, fed ? 0 : now, false).behindALink(2 * nearest(histories)));
     return all;
   }
 

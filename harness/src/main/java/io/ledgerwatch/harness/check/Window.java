@@ -38,6 +38,9 @@ public final class Window {
   /** Whether the ledger check keeps its state here, so that it can be given a snapshot later. */
   boolean spare;
 
+  /** Whether it keeps its state here because the last snapshot is long ago. */
+  boolean checkpoint;
+
   /** Whether every copy must take that snapshot, so that they can be compared and verified here. */
   boolean common;
 

@@ -26,12 +26,19 @@ import java.util.stream.Collectors;
 /** The last verified heartbeat, and the windows after it. */
 public final class Windows {
 
+  /** A new leader or deputy does the work of at most about this long again. */
+  private static final long CHECKPOINT_NANOS = 3_000_000_000L;
+
   private final Layout layout;
   private final NavigableMap<Long, Window> all = new TreeMap<>();
   private boolean spares;
 
+  /** When the last window was marked at which the ledger check keeps its state. */
+  private long savedAt;
+
   Windows(Layout layout, Progress from, long now) {
     this.layout = layout;
+    savedAt = now;
     Window start = new Window(from.heartbeat(), now, 0, true);
     start.positions.putAll(from.positions());
     PieceTally rows =
@@ -81,6 +88,8 @@ public final class Windows {
 
   void add(Window window) {
     window.spare = spares;
+    window.checkpoint = !window.snapshot && window.markedAt - savedAt > CHECKPOINT_NANOS;
+    savedAt = window.snapshot || window.checkpoint ? window.markedAt : savedAt;
     all.put(window.ordinal(), window);
   }
 

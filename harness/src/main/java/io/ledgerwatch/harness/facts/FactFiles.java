@@ -11,6 +11,7 @@ import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.evidence.EvidenceJson;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.join.SlotSum;
+import io.ledgerwatch.harness.check.PassedWindows;
 import io.ledgerwatch.harness.reads.AreaReading;
 import io.ledgerwatch.harness.reads.ReadDoubt;
 import io.ledgerwatch.harness.reads.Reading;
@@ -67,6 +68,7 @@ public final class FactFiles implements FactKeeper.Shelf {
           .add(ReadCounts.class, "unreadMillisByCopy", Map.of())
           .add(ReadDoubt.class, "shownIn", null)
           .add(ReadDoubt.class, "unprovable", false)
+          .add(PassedWindows.Joined.class, "checkpoint", false)
           .add(Reading.class, "owedMillis", 0L)
           .add(RunClock.class, "deadMillis", 0L)
           .add(RunClock.class, "outages", List.of())

@@ -189,7 +189,8 @@ final class QueueGauge implements Gauge {
     }
     long transfers = commits.at(reachedAt) - commits.at(from.reachedAt);
     rate.finished(
-        new StageRate.Work(begunAt,
+        new StageRate.Work(
+            begunAt,
             CUSHION_SECONDS + Math.max(0, waited - allowance()),
             transfers / seconds(reachedAt - from.reachedAt),
             transfers / seconds(now - from.at)),

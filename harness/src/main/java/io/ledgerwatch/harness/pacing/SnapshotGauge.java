@@ -8,7 +8,8 @@ import java.util.Map;
 
 /**
  * Measures how long each snapshot takes. Snapshots form no queue, since slow ones are taken less
- * often. So they lower the load only when one misses its deadline. One gauge serves all copies, or each would cut the others' cuts.
+ * often. So they lower the load only when one misses its deadline. One gauge serves all copies, or
+ * each would cut the others' cuts.
  */
 final class SnapshotGauge implements Gauge {
   /** Damage at rest may just miss one snapshot, and then waits for the whole of the next. */

@@ -75,7 +75,10 @@ final class Throttle {
     setMillis.put(Pace.Setter.AUDIT, before.auditMillis());
     heldMillis.put(before.slowestStage(), before.auditMillis());
     boolean first = before.planMillis() + before.storeMillis() + before.auditMillis() == 0;
-    granted = first ? firstRate(spec) : Math.max(inheritedRate(before), firstRate(spec) / StageRate.MOST_GAIN);
+    granted =
+        first
+            ? firstRate(spec)
+            : Math.max(inheritedRate(before), firstRate(spec) / StageRate.MOST_GAIN);
     startsCold = first && granted >= planned;
     presumed = startsCold ? planned : first ? granted / StageRate.MOST_GAIN : granted;
   }
@@ -169,7 +172,8 @@ final class Throttle {
   }
 
   private Gauge gauge(Stage first, long now) {
-    return first.snapshots() ? snapshots
+    return first.snapshots()
+        ? snapshots
         : new QueueGauge(first, commits, delay, presumed, startsCold, now);
   }
 

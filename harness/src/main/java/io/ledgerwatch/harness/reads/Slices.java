@@ -55,8 +55,8 @@ public final class Slices {
   private long restsUntil;
 
   /**
-   * In a fleet a call waits for a machine's one core, and two calls take as long as a slow step does
-   * elsewhere. Thinner slices would not quicken those, and would only read less.
+   * In a fleet a call waits for a machine's one core, and two calls take as long as a slow step
+   * does elsewhere. Thinner slices would not quicken those, and would only read less.
    */
   Slices(KeyRange accounts, boolean fleet, LongSupplier nanoTime) {
     slowNanos = fleet ? SLOW_AT_MOST_NANOS : SLOW_NANOS;

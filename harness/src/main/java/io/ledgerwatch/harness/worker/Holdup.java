@@ -33,7 +33,8 @@ public record Holdup(
         switch (cause) {
           case READERS -> "the auditors' reads of single rows to catch up";
           case SLOTS -> "a free receipt slot";
-          default -> logMillis > readMillis + commitMillis ? "the intent log" : "the store's answers";
+          default ->
+              logMillis > readMillis + commitMillis ? "the intent log" : "the store's answers";
         };
     return "Workers waited for %s for %d%% of the time. A round took %d ms in the intent log, %d ms to read and %d ms to commit, and %d%% of the attempts did not commit."
         .formatted(what, percent, logMillis, readMillis, commitMillis, abortedPercent);

@@ -51,7 +51,8 @@ final class TimeSpent {
         Stream.of(Holdup.Cause.ANSWERS, Holdup.Cause.SLOTS, Holdup.Cause.READERS)
             .max(Comparator.comparingLong(this::nanos))
             .orElseThrow();
-    long all = heldNanos.values().stream().mapToLong(nanos -> nanos).sum() - nanos(Holdup.Cause.PAUSE);
+    long all =
+        heldNanos.values().stream().mapToLong(nanos -> nanos).sum() - nanos(Holdup.Cause.PAUSE);
     return new Holdup(
         longest,
         (int) (100 * nanos(longest) / Math.max(1, all)),

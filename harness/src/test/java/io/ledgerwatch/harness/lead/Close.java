@@ -187,7 +187,8 @@ final class Close implements IntentLogKeeper, FactKeeper.Shelf {
               List.of(),
               false,
               false,
-              0, null));
+              0,
+              null));
     }
     if (polling) {
       log.round();

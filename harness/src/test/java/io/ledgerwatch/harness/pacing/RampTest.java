@@ -102,7 +102,9 @@ class RampTest {
     RunSpec spec = Specs.of(new Bank(1, 100, 1000, 0, 5), 2, rate, 2, 1, 3);
     throttle =
         new Throttle(
-            Specs.delayed(Specs.on(spec, TOP_RATE), Duration.ofSeconds(delaySeconds)), before, now() * TICK_NANOS);
+            Specs.delayed(Specs.on(spec, TOP_RATE), Duration.ofSeconds(delaySeconds)),
+            before,
+            now() * TICK_NANOS);
   }
 
   /** The mean rate of the load, while the audit gets through so many transfers a second. */

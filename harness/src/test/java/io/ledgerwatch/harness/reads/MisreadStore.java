@@ -290,7 +290,11 @@ public final class MisreadStore {
             return (range.equals(KeyRange.table(Keys.RECEIPTS))
                     ? receiptsListed
                     : CompletableFuture.completedFuture(null))
-                .thenCompose(due -> call(() -> changes(range, after, through), listsSlowlyTo.test(node.self()) ? listTime : Duration.ZERO))
+                .thenCompose(
+                    due ->
+                        call(
+                            () -> changes(range, after, through),
+                            listsSlowlyTo.test(node.self()) ? listTime : Duration.ZERO))
                 .thenCompose(this::carry)
                 .thenAccept(pages);
           });

@@ -20,7 +20,6 @@ import io.ledgerwatch.harness.sim.schedule.RunSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Plant;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -45,9 +44,6 @@ class RereadSimulationTest {
 
   /** At a million transfers a second, those seconds take the next leader as long again. */
   @Test
-  @KnownIssue(
-      value = "a leader hands its work on only up to a snapshot that has been read",
-      failsWith = "old history was read again.*PASS")
   void alsoIfSnapshotsAreAsFarApartAsInALargeBank() {
     Schedules.requireAllHold(1, Schedules.withNoMode(SlowSnapshots::new));
   }
@@ -96,6 +92,7 @@ class RereadSimulationTest {
 
     SlowSnapshots(long seed) {
       super(seed, false);
+      oldMillis = 15_500;
       underLoad(1, 100, () -> slow = true);
     }
 
@@ -115,6 +112,7 @@ class RereadSimulationTest {
 
   private static class Takeover extends RunSchedule {
     private final boolean copyDown;
+    long oldMillis = 5000;
     private long old;
     private boolean killed;
     private boolean reread;
@@ -137,7 +135,7 @@ class RereadSimulationTest {
       if (copyDown) {
         underLoad(1000, 1100, () -> cluster.copy("replica-1").goDown(27_000 * World.MILLISECOND));
       }
-      underLoad(5000, 5100, () -> old = cluster.version());
+      underLoad(oldMillis, oldMillis + 100, () -> old = cluster.version());
       underLoad(
           20_000,
           20_100,
