@@ -177,6 +177,26 @@ public final class Auditors {
         .thenApply(Dispatcher.Answer::body);
   }
 
+  /** Has the opening balances of some accounts tallied, by the auditor whose turn that is. */
+  public CompletableFuture<PieceTally> opening(KeyRange accounts, int turn) {
+    Method method = CaptureCalls.OPENING;
+    Out body = CaptureCalls.write(new Out(), accounts);
+    int cell = turn % cells.count();
+    return dispatcher
+        .send(
+            new Dispatcher.Call(
+                method,
+                () -> body,
+                method.name(),
+                cell,
+                turn / cells.count(),
+                0,
+                null,
+                null,
+                false))
+        .thenApply(answer -> CaptureCalls.pieceTally(answer.body()));
+  }
+
   /** From now on, no call tallies the history of two areas together. */
   public void tallyApart(Function<Piece, Integer> areas) {
     this.areas = areas;

@@ -38,6 +38,9 @@ public final class CaptureCalls {
   /** Pieces, whose captures are then kept; answered with the sum of their tallies. */
   static final Method TALLY = new Method("audit.tally");
 
+  /** Takes a range of accounts, and gives the tally that their opening balances have. */
+  static final Method OPENING = new Method("audit.opening");
+
   /** Nothing; answered with the pieces that this node has read or is reading. */
   static final Method KEPT = new Method("audit.kept");
 

@@ -118,6 +118,14 @@ public final class CaptureServer {
         network,
         CaptureCalls.KEPT,
         in -> CompletableFuture.completedFuture(CaptureCalls.encode(kept.pieces())));
+    serve(
+        network,
+        CaptureCalls.OPENING,
+        in -> {
+          KeyRange range = CaptureCalls.range(in);
+          return CompletableFuture.supplyAsync(
+              () -> CaptureCalls.encode(Tallier.opening(bank, range)), tallying);
+        });
     serve(network, CaptureCalls.RECEIPTS, in -> receipts(CaptureCalls.pieces(in), in.signed()));
     serve(
         network,

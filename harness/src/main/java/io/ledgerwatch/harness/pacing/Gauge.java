@@ -5,6 +5,8 @@ import io.ledgerwatch.harness.check.Stage;
 /** Measures how long the work of one stage waits, and tells that stage's {@link StageRate}. */
 interface Gauge {
   /**
+   * Takes the stage as it stands.
+   *
    * @param planIsMet whether the plan's rate has proved to be within reach
    */
   void see(Stage stage, boolean planIsMet, long now);
