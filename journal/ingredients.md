@@ -47,6 +47,6 @@ All on four cores of an overloaded machine, at a rate of 500.
 
 These are too few seeds for a rate of false alarms. The seeds were drawn from a list that still had the two jobs below.
 
-## Table rewrites are left out for now
+## Table rewrites were left out at first
 
-The false alarm was a `damaged-row` on the former primary. That seed ran `VACUUM FULL` and `CLUSTER` every 5 s, and the primary was killed just after the first of them began. Started by hand afterwards, all three members had the same balances in the accused rows, and the right total. We removed both jobs, and then [found and mended the cause](bugs/postgresql-listing-out-of-date.md). They stay out, because they often run within 100 ms of each other. If no reader lists the table's file between the two, a run with a failover is inconclusive. Each was one statement: `VACUUM FULL {account}`, and `CLUSTER {account} USING account_pkey`.
+The false alarm was a `damaged-row` on the former primary. That seed ran `VACUUM FULL` and `CLUSTER` every 5 s, and the primary was killed just after the first of them began. Started by hand afterwards, all three members had the same balances in the accused rows, and the right total. We removed both jobs, and then [found and mended the cause](bugs/postgresql-listing-out-of-date.md). They stayed out [until later](statements-and-further-tables.md#table-rewrites-are-back), because they often run within 100 ms of each other. If no reader lists the table's file between the two, a run with a failover is inconclusive. Each was one statement: `VACUUM FULL {account}`, and `CLUSTER {account} USING account_pkey`.

@@ -109,7 +109,17 @@ final class IngredientDraw {
         .filter(group -> !group.isEmpty())
         .distinct()
         .forEach(group -> add(use, 1, one -> one.group().equals(group), random));
-    add(use, random.nextInt(MOST_TABLES + 1), is(Kind.TABLE), random);
+    // The tables take turns, with a turn for none, so that a short campaign meets each of them.
+    List<IngredientDefinition> tables = drawable.stream().filter(is(Kind.TABLE)).toList();
+    int turn = Math.floorMod(seed, tables.size() + 1);
+    if (turn < tables.size()) {
+      add(use, 1, tables.get(turn)::equals, random);
+      add(
+          use,
+          random.nextInt(MOST_TABLES),
+          is(Kind.TABLE).and(one -> !use.contains(one.name())),
+          random);
+    }
     boolean spelled =
         random.nextInt(UNSPELLED) > 0
             && given.use().stream().noneMatch(one -> one.kind() == Kind.SPELLING);

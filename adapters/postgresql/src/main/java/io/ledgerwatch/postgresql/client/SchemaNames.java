@@ -213,8 +213,7 @@ public record SchemaNames(String database, String schema, LedgerNames columns) i
 
   /**
    * To an older snapshot, a table that was rewritten looks empty. A standby also lets it use an
-   * index that was built concurrently, and that lacks its rows. The catalogs are read in the
-   * snapshot.
+   * index that was built after it, and that lacks its rows. The catalogs are read in the snapshot.
    */
   @Override
   public void requireAsInSnapshot(Connection connection) throws SQLException {
@@ -226,7 +225,8 @@ public record SchemaNames(String database, String schema, LedgerNames columns) i
               LEFT JOIN pg_index ON indexrelid = relation
             WHERE pid = pg_backend_pid() AND relation >= 16384
               AND (c.oid IS NULL OR (relkind = 'r' AND relfilenode <> pg_relation_filenode(c.oid))
-                OR (NOT indisvalid AND pg_is_in_recovery()))""");
+                OR (relkind = 'i' AND pg_is_in_recovery()
+                  AND (NOT indisvalid OR relfilenode <> pg_relation_filenode(c.oid))))""");
     if (newer.isPresent()) {
       throw new SQLException(newer.get() + " was built or replaced after the snapshot was taken");
     }
