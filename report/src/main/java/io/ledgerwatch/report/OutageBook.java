@@ -26,7 +26,7 @@ final class OutageBook {
   private static final long TIMEOUT_MILLIS = 5000;
 
   private static final Set<String> STOPS =
-      Set.of("pause", "kill", "power-loss", "wipe", "restore", "corrupt");
+      Set.of("pause", "kill", "power-loss", "wipe", "restore", "corrupt", "upgrade");
 
   private final NavigableMap<Long, Outage> outages = new TreeMap<>();
   private boolean overflowed;

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A process on this machine. One that an outside tool killed is left to that tool. */
 final class ProcessVictim implements Victim {
+  private static final Duration TIME_TO_STOP = Duration.ofSeconds(30);
+
   private final NodeProcess process;
   private final RunFolder folder;
   private final String name;
@@ -68,6 +70,15 @@ final class ProcessVictim implements Victim {
     inForce.add(episode);
     if (action == Action.NAMED) {
       return commands.apply(episode);
+    }
+    if (action == Action.UPGRADE) {
+      killedPid = process.pid();
+      boolean inOrder = process.stopToUpgrade(TIME_TO_STOP);
+      process.kill();
+      return Optional.of(
+          inOrder
+              ? ""
+              : "it did not stop within %d s, and was killed".formatted(TIME_TO_STOP.toSeconds()));
     }
     if (action.kills()) {
       kill();

@@ -6,6 +6,7 @@ import io.ledgerwatch.cli.hunt.Moves.Step;
 import io.ledgerwatch.cli.launch.Preflight;
 import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Effect;
+import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.Spelling;
@@ -136,6 +137,13 @@ final class FaultDraw {
       list.add(next);
     }
     list.addAll(random.nextInt(list.size() + 1), turn);
+    if (start.store().upgradeTo().isPresent()) {
+      // Each member takes its turn somewhere, so that other moves meet a cluster of two releases.
+      for (String member : Preflight.checkLayout(start).names(Node.Role.MEMBER)) {
+        list.add(
+            random.nextInt(list.size() + 1), draw(Moves.upgrade(member), Electing.NEVER, random));
+      }
+    }
     return with(start, seed, list);
   }
 

@@ -153,6 +153,11 @@ final class Moves {
 
   private Moves() {}
 
+  /** One step of a rolling upgrade. */
+  static Move upgrade(String member) {
+    return move(member + " is upgraded", 1, new Step(0, Action.UPGRADE.verb(), member, 500));
+  }
+
   /** An action of the plan's own. */
   static Move own(String action) {
     return move(action + " on a member", 3, new Step(0, action, MEMBERS, 2000, ONE));

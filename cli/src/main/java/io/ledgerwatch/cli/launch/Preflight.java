@@ -48,10 +48,11 @@ public final class Preflight {
     }
   }
 
-  private static void checkLayout(Plan plan) {
+  /** Returns the nodes, with those of a throwaway cluster. */
+  public static Topology checkLayout(Plan plan) {
     try (Ports ports = new Ports();
         RunStore store = RunStore.of(plan, new RunFolder(Path.of("runs", "check")), ports)) {
-      checkFaults(plan, store, plan.fleet() == null);
+      return checkFaults(plan, store, plan.fleet() == null).topology();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -19,6 +19,8 @@ public enum Action {
   CLOCK("", List.of(""), "by", 30_000),
   FAILOVER,
   MOVE_CHUNK,
+  /** Stops a throwaway member in good order, and starts it as {@code store.upgrade_to}. */
+  UPGRADE,
   /** Any other name in {@code [store.commands]}. */
   NAMED;
 
@@ -80,6 +82,6 @@ public enum Action {
 
   /** Whether it is no more than a kill unless the node starts again. */
   boolean showsOnRestart() {
-    return this == POWER_LOSS || this == RESTORE || this == CORRUPT;
+    return this == POWER_LOSS || this == RESTORE || this == CORRUPT || this == UPGRADE;
   }
 }

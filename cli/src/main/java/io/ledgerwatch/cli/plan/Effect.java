@@ -69,7 +69,7 @@ public record Effect(
   /** The key in {@code [store.commands]} that ends it. */
   public String undoCommand() {
     return switch (action) {
-      case KILL, WIPE, POWER_LOSS, RESTORE, CORRUPT -> RESTART;
+      case KILL, WIPE, POWER_LOSS, RESTORE, CORRUPT, UPGRADE -> RESTART;
       case PAUSE -> "resume";
       case PARTITION, ISOLATE -> HEAL;
       case SLOW, CLOCK, FAILOVER, MOVE_CHUNK, NAMED -> UNDO + command();
@@ -141,7 +141,7 @@ public record Effect(
 
   private static Stream<Effect> effects() {
     return Action.builtIn().stream()
-        .filter(action -> action != Action.MOVE_CHUNK)
+        .filter(action -> action != Action.MOVE_CHUNK && action != Action.UPGRADE)
         .flatMap(
             action ->
                 action.variants.stream()

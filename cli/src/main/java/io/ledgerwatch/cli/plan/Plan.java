@@ -157,6 +157,7 @@ public record Plan(
       Style style,
       Map<String, String> commands,
       Optional<Via> via,
+      Optional<String> upgradeTo,
       Ingredients ingredients) {
     public static final String DEFAULT_KIND = "reference";
 

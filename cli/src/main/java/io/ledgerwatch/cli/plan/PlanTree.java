@@ -165,6 +165,7 @@ final class PlanTree {
     Map<String, String> commands = new LinkedHashMap<>(store.commands());
     commands.keySet().removeIf(store::isBuiltIn);
     texts(to, "commands", commands);
+    store.upgradeTo().ifPresent(binary -> to.put("upgrade_to", binary));
     store.via().ifPresent(via -> via.write(to));
   }
 

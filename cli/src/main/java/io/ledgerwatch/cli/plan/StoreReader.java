@@ -41,7 +41,8 @@ final class StoreReader {
         "options",
         "settings",
         "commands",
-        "host");
+        "host",
+        "upgrade_to");
     String kind = table.name("kind", Plan.Store.DEFAULT_KIND);
     if (!kind(table).hasEndpoints()) {
       table.forbid(
@@ -55,6 +56,13 @@ final class StoreReader {
           "settings", "are for a throwaway cluster; Ledgerwatch never reconfigures yours");
     }
     List<Path> jars = table.texts("jars").stream().map(table::resolve).toList();
+    if (!kind(table).hasEndpoints() || !endpoints.isEmpty()) {
+      table.forbid("is for a throwaway cluster of a real store", "upgrade_to");
+    }
+    Optional<String> upgradeTo =
+        table.has("upgrade_to")
+            ? Optional.of(table.resolve(table.text("upgrade_to", "")).toAbsolutePath().toString())
+            : Optional.empty();
     Map<String, String> commands =
         new TreeMap<>(commands(table.table("commands"), endpoints.isEmpty()));
     Optional<Via> via = Via.read(table, commands, endpoints.isEmpty());
@@ -74,6 +82,7 @@ final class StoreReader {
         style,
         commands,
         via,
+        upgradeTo,
         ingredients);
   }
 

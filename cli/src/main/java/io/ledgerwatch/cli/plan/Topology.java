@@ -167,6 +167,12 @@ public record Topology(List<Node> nodes) {
       return Optional.of("a bridge needs three members, and a ring needs four");
     }
     Plan.Store store = plan.store();
+    if (fault.effect().action() == Action.UPGRADE
+        && (store.upgradeTo().isEmpty()
+            || !hit.stream().allMatch(node -> node.role() == Role.MEMBER))) {
+      return Optional.of(
+          "\"upgrade\" is for the members of a throwaway cluster, and needs store.upgrade_to");
+    }
     if (fault.effect().action() == Action.NAMED
         && store.isBuiltIn(fault.effect().command())
         && !hit.stream().allMatch(node -> node.role() == Role.MEMBER)) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -63,6 +64,7 @@ public final class NodeProcess {
 
   private volatile boolean damaged;
   private volatile boolean emptied;
+  private volatile boolean upgraded;
 
   /** The id of the last life that was seen to have started on its files. */
   private volatile long servedPid;
@@ -73,15 +75,22 @@ public final class NodeProcess {
    * What a node runs.
    *
    * @param again gives the words for a later start, and may wait for other nodes
+   * @param upgraded does the same once the node has been upgraded
    */
-  public record Program(List<String> first, Supplier<List<String>> again) {
+  public record Program(
+      List<String> first, Supplier<List<String>> again, Supplier<List<String>> upgraded) {
+    public Program(List<String> first, Supplier<List<String>> again) {
+      this(first, again, again);
+    }
+
     public static Program always(List<String> words) {
       return new Program(words, () -> words);
     }
 
     /** The same, run through a command such as {@code env}. */
     public Program through(List<String> prefix) {
-      return new Program(join(prefix, first), () -> join(prefix, again.get()));
+      return new Program(
+          join(prefix, first), () -> join(prefix, again.get()), () -> join(prefix, upgraded.get()));
     }
   }
 
@@ -173,11 +182,20 @@ public final class NodeProcess {
     }
   }
 
+  /**
+   * Asks it to stop, says whether it did so in time, and has its next lives run the new release.
+   */
+  public boolean stopToUpgrade(Duration patience) {
+    upgraded = true;
+    terminate();
+    return awaitEnd(System.nanoTime() + patience.toNanos());
+  }
+
   /** Starts its next life, once the last one is over. */
   public void restart() {
     kill();
     awaitDeath();
-    command = registering(program.again.get());
+    command = registering((upgraded ? program.upgraded : program.again).get());
     start();
   }
 

@@ -27,6 +27,7 @@ import io.ledgerwatch.wire.Threads;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +55,10 @@ final class ThrowawayCluster implements AutoCloseable {
   private final Plan plan;
   private final LocalCluster cluster;
   private final Map<String, Member> byNode = new LinkedHashMap<>();
+
+  /** By its folder, the command of each member in the release to which it can be upgraded. */
+  private final Map<Path, List<String>> upgrades = new HashMap<>();
+
   private final StoreSettings settings;
   private final @Nullable Relays relays;
   private final ScheduledExecutorService operator =
@@ -69,12 +75,21 @@ final class ThrowawayCluster implements AutoCloseable {
                     new UsageException(
                         "store.endpoints: is missing, and this adapter starts no cluster itself"));
     relays = needsRelays(plan) ? new Relays(folder, ports) : null;
-    IntUnaryOperator front = relays == null ? port -> port : relays::front;
+    List<Integer> taken = new ArrayList<>();
+    IntSupplier free =
+        () -> {
+          taken.add(ports.getAsInt());
+          return taken.get(taken.size() - 1);
+        };
+    Map<Integer, Integer> fronts = new HashMap<>();
+    Relays between = relays;
+    IntUnaryOperator front =
+        port -> between == null ? port : fronts.computeIfAbsent(port, between::front);
     Map<String, Member> byEndpoint = new LinkedHashMap<>();
     List<Member> followers = new ArrayList<>();
     for (Member laid :
         Adapters.asking(
-            "store", () -> cluster.members(folder.data(), ports, front, plan.store().settings()))) {
+            "store", () -> cluster.members(folder.data(), free, front, plan.store().settings()))) {
       String endpoint = sparesClients(plan) ? cluster.directEndpoint(laid) : laid.endpoint();
       Member member = new Member(endpoint, laid.dataDir(), laid.command(), laid.follower());
       if (member.follower()) {
@@ -82,6 +97,18 @@ final class ThrowawayCluster implements AutoCloseable {
       } else {
         byEndpoint.put(endpoint, member);
       }
+    }
+    for (String binary : plan.store().upgradeTo().stream().toList()) {
+      // The same layout once more, on the same ports, gives the new release's commands.
+      StoreSettings newer = plan.store().settings().withOptions(Map.of("binary", binary));
+      Adapters.asking(
+              "store.upgrade_to",
+              () ->
+                  adapter
+                      .localCluster()
+                      .orElseThrow()
+                      .members(folder.data(), taken.iterator()::next, front, newer))
+          .forEach(member -> upgrades.put(member.dataDir(), member.command()));
     }
     ShardLayout layout = cluster.layout();
     List<String> endpoints = new ArrayList<>(byEndpoint.keySet());
@@ -100,6 +127,11 @@ final class ThrowawayCluster implements AutoCloseable {
                     server.node().name(),
                     Objects.requireNonNull(byEndpoint.get(server.endpoint()))));
     followers.forEach(member -> byNode.put(Topology.FOLLOWER, member));
+    if (byNode.values().stream()
+        .anyMatch(one -> one.command().equals(upgrades.get(one.dataDir())))) {
+      throw new UsageException(
+          "store.upgrade_to: would start the members just as they start at first");
+    }
     requirePossibleFaults();
   }
 
@@ -131,15 +163,21 @@ final class ThrowawayCluster implements AutoCloseable {
     KnownSecrets.ofProcess().watch(settings);
     ToolLogin.write(folder, Adapters.asking("store", cluster::makeKeys));
     List<String> confinement = cluster.confinement();
-    for (Path needed :
-        List.of(folder.data(), Path.of(byNode.values().iterator().next().command().get(0)))) {
+    List<Path> reached =
+        new ArrayList<>(
+            List.of(folder.data(), Path.of(byNode.values().iterator().next().command().get(0))));
+    plan.store().upgradeTo().map(Path::of).ifPresent(reached::add);
+    for (Path needed : reached) {
       Adapters.telling("store", () -> Confinement.requireReach(confinement, needed));
     }
     List<NodeProcess> processes = new ArrayList<>();
     for (Map.Entry<String, Member> entry : byNode.entrySet()) {
       Member member = entry.getValue();
       NodeProcess.Program program =
-          new NodeProcess.Program(member.command(), () -> cluster.rejoin(settings, member))
+          new NodeProcess.Program(
+                  member.command(),
+                  () -> cluster.rejoin(settings, member),
+                  () -> cluster.rejoin(settings, upgraded(member)))
               .through(confinement);
       Node node = equipment.topology().target(entry.getKey()).get(0);
       processes.add(
@@ -169,6 +207,11 @@ final class ThrowawayCluster implements AutoCloseable {
     var unused =
         operator.scheduleWithFixedDelay(
             this::tend, TEND_MILLIS, TEND_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private Member upgraded(Member member) {
+    List<String> command = Objects.requireNonNull(upgrades.get(member.dataDir()));
+    return new Member(member.endpoint(), member.dataDir(), command, member.follower());
   }
 
   private static NodeProcess beside(

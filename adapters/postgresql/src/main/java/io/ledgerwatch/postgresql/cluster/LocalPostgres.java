@@ -103,6 +103,8 @@ public final class LocalPostgres implements ConfigurableCluster {
     pooler =
         options.hasOwnPooler() ? PgBouncer.process(folder, freePorts.getAsInt(), options) : null;
     places.clear();
+    String bin =
+        options.all().text("binary").isEmpty() ? "" : Installation.find(options).bin().toString();
     List<Member> members = new ArrayList<>();
     for (int i = 1; i <= MEMBERS + (subscribes ? 1 : 0); i++) {
       String name = i <= MEMBERS ? "member-" + i : Subscriber.NAME;
@@ -111,7 +113,7 @@ public final class LocalPostgres implements ConfigurableCluster {
       ManagedServer.Place place = new ManagedServer.Place(name, home, port, front.applyAsInt(port));
       places.add(place);
       List<String> command =
-          List.of("/bin/sh", "-c", START, name, folder.toString(), name, home.toString());
+          List.of("/bin/sh", "-c", START, name, folder.toString(), name, home.toString(), bin);
       members.add(new Member("127.0.0.1:" + place.front(), home, command, i > MEMBERS));
     }
     patroni =

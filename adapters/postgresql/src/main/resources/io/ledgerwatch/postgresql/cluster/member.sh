@@ -1,7 +1,8 @@
 #!/bin/sh
 # Runs one server of a throwaway cluster, as the launcher orders.
 #
-# Arguments: the control folder, the server's name, and the server's own folder.
+# Arguments: the control folder, the server's name, the server's own folder, and the folder of the
+# programs if the plan names one.
 # NAME.orders holds a generation, an action and, for a clone, the primary's port and data folder.
 # Data of another generation is never started: it is replaced, by initdb or by a clone.
 # NAME.holds tells the launcher which generation this server has.
@@ -13,6 +14,7 @@ bin='' release='' here='' shared='' patroni=''
 # It defines own, and two functions that replace their shell: unprivileged and gate.
 # shellcheck source=/dev/null
 . "$control/environment.sh"
+bin=${4:-$bin}
 # A standby's receiver and the subscriber's worker log in with it too.
 read -r PGPASSWORD <"$control/password"
 login=$(dirname "$(readlink "$control/password")")
