@@ -20,7 +20,8 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Read means read back](read-means-read-back.md) | Unread time runs to the read-back, and time that was passed over is withdrawn. | |
 | [Both paths](both-paths.md) | A SQL table is read by its index and by a scan, in one transaction. | |
 | [Values never had](values-never-had.md) | A follower in no known order fails for a value that the store never had. | |
-| [The audit sets the pace](pace.md) | Load is granted by the audit's progress, and the leader reads no rows. | |
+| [The audit sets the pace](pace.md) | Load is granted by the audit's progress, and the leader reads no rows. | Its controller is replaced by the next. |
+| [One rule for the pace](one-controller.md) | Each stage allows what it carries, times its goal, over its wait. Work in flight follows the distance. | |
 | [Wrong reads with no past](reads-with-no-past.md) | The audit confirms the reads that a worker can only doubt. | |
 | [Cells](cells.md) | Each log group has a deputy, which polls, joins and settles it. | |
 | [Reading by cell](reading-by-cell.md) | Each shard of each copy has a reader of its own, and the leader has none. | |

@@ -138,7 +138,11 @@ public final class RefStore implements Store {
   @Override
   public Set<Promise> promises() {
     Set<Promise> promises =
-        EnumSet.of(Promise.SAME_POSITIONS, Promise.POSITION_IN_REPLY, Promise.FRESH_READS);
+        EnumSet.of(
+            Promise.SAME_POSITIONS,
+            Promise.POSITION_IN_REPLY,
+            Promise.FRESH_READS,
+            Promise.HISTORY_LISTS_EVERY_WRITE);
     if (layout.mode().ownPositions()) {
       promises.removeAll(Set.of(Promise.SAME_POSITIONS, Promise.POSITION_IN_REPLY));
     }

@@ -48,7 +48,8 @@ class ModesTest {
   @Test
   void ownPositionsDifferAndArePinnedEachInItsOwnNumbers() throws Exception {
     try (Bank bank = new Bank(dir, Map.of("own_positions", "true", "fresh_reads", "true"))) {
-      assertThat(bank.store.promises()).containsExactly(Promise.FRESH_READS);
+      assertThat(bank.store.promises())
+          .containsExactly(Promise.FRESH_READS, Promise.HISTORY_LISTS_EVERY_WRITE);
       bank.open(100);
       assertThat(bank.commit()).as("the position in a reply").isZero();
       long early = bank.newest("replica-2");

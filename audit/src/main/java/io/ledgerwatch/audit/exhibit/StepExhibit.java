@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param keys the rows to be judged
  * @param changes every change to those rows in the step, and every receipt that names them
  * @param held what reads gave for the rows {@link #writtenOnlyByPeers}. Null for a borrower, whose
- *     history leaves a write out only after such a read, and if an older release stored it
+ *     history leaves a write out only after such a read, for a silent member whose history lists
+ *     every write, and if an older release stored it
  */
 public record StepExhibit(
     String copy,

@@ -85,5 +85,18 @@ record LeaderUpdate(
       Map<String, Load.Status> workers,
       Map<String, Long> auditors,
       List<BalanceChange> changes,
-      long patienceNanos) {}
+      long patienceNanos) {
+    /** Less what its receiver has just told this node. */
+    Reply without(Facts told) {
+      return new Reply(
+          facts.without(told),
+          digest,
+          lastView,
+          savedWindow,
+          workers,
+          auditors,
+          changes,
+          patienceNanos);
+    }
+  }
 }

@@ -42,6 +42,7 @@ final class RelayLink {
    */
   private Facts.Digest above;
 
+  private Facts lastTold = Facts.NONE;
   private long round;
 
   /** Starts, on the node's loop. {@code follow} takes each update of a leader that works. */
@@ -80,6 +81,8 @@ final class RelayLink {
           // A change that reached the leader twice would be counted twice as judged.
           LeaderUpdate.Reply told = replies.to(above, cargo, first[0] ? batch : again);
           first[0] = false;
+          // Another candidate may get this call, so each full one repeats what the last has told.
+          told = cargo == LeaderUpdate.Cargo.BRIEF ? told.without(lastTold) : told;
           return new Out().json(new Question(told, cargo, uplink.hears()));
         });
   }
@@ -88,6 +91,7 @@ final class RelayLink {
     LeaderUpdate update = answer.json(LeaderUpdate.class);
     keeper.learn(update.facts(), update.view());
     above = update.digest();
+    lastTold = update.facts();
     if (!update.claim().reachesStore()) {
       return Uplink.Standing.NO_LEADER;
     }

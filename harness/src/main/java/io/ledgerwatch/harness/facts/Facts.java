@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.facts;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * folder lacks keeps its value for "nothing known".
  */
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
+@JsonInclude(JsonInclude.Include.NON_DEFAULT)
 public final class Facts {
   public static final Facts NONE = new Facts();
 
@@ -326,6 +328,22 @@ public final class Facts {
                   .filter(one -> one.value().exhibit() instanceof ReadsExhibit)
                   .limit(1)
                   .toList();
+        });
+  }
+
+  /**
+   * These facts, less the small ones that a digest does not cover and that another node has told.
+   */
+  public Facts without(Facts told) {
+    if (ending != null) {
+      return this;
+    }
+    return with(
+        facts -> {
+          facts.clock = told.clock.later(clock).equals(told.clock) ? RunClock.ZERO : clock;
+          facts.heartbeat =
+              heartbeat.ordinal() <= told.heartbeat.ordinal() ? Heartbeat.NONE : heartbeat;
+          facts.coverage = coverage.equals(told.coverage) ? SearchExtent.NONE : coverage;
         });
   }
 

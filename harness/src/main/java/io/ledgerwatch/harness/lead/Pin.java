@@ -22,12 +22,16 @@ public final class Pin {
   /** Outlasts the five minutes in which a commit is to be named, even if nobody renews it. */
   private static final Duration LEASE = Duration.ofMinutes(6);
 
+  /** How long a wide store's pin is left alone while it has not moved, and there is much room. */
+  private static final Duration WIDE_REST = Duration.ofSeconds(4);
+
   private static final double FULL = 0.8;
   private static final double ROOMY = 0.6;
 
   private final Loop loop;
   private final Optional<Pins> pins;
   private final FactKeeper keeper;
+  private final long restNanos;
 
   /** Progress that this leader has seen, from that at which the store was last pinned. */
   private final NavigableMap<Long, Progress> seen = new TreeMap<>();
@@ -35,11 +39,18 @@ public final class Pin {
   private @Nullable Progress saved;
   private double used;
   private boolean full;
+  private Map<String, Long> pinned = Map.of();
+  private long pinnedAt;
   private boolean renewing;
   private String failure = "";
 
-  /** Takes over, with the share in use as the leader before last saw it. */
-  Pin(Loop loop, Optional<Pins> pins, FactKeeper keeper) {
+  /**
+   * Takes over, with the share in use as the leader before last saw it.
+   *
+   * @param wide whether the store has many nodes, each of which a renewal calls
+   */
+  Pin(Loop loop, Optional<Pins> pins, FactKeeper keeper, boolean wide) {
+    restNanos = wide ? WIDE_REST.toNanos() : 0;
     this.loop = loop;
     this.pins = pins;
     this.keeper = keeper;
@@ -99,6 +110,12 @@ public final class Pin {
               .positions()
               .forEach((copy, at) -> positions.merge(copy, at, Math::min));
         });
+    boolean idle = positions.equals(pinned) && failure.isEmpty() && used < ROOMY / 2;
+    if (idle && loop.nanoTime() - pinnedAt < restNanos) {
+      return;
+    }
+    pinned = positions;
+    pinnedAt = loop.nanoTime();
     renewing = true;
     loop.when(
         pins.get().pin(Pins.AUDIT, positions, LEASE),

@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.search;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.exhibit.Exhibit;
@@ -66,10 +67,21 @@ record HeldRows(
         .thenApply(
             rows -> {
               if (rows.size() < keys.size()) {
+                if (listsEveryWrite(step)) {
+                  return step;
+                }
                 unanswered.run();
               }
               return step.holding(rows);
             });
+  }
+
+  /** Whatever such a member held, it did not make a write that its history lacks. */
+  private boolean listsEveryWrite(StepExhibit step) {
+    Layout layout = auditors.layout();
+    return step.grain() == StepExhibit.Grain.POSITION
+        && layout.members().contains(step.copy())
+        && layout.store().promises().contains(Promise.HISTORY_LISTS_EVERY_WRITE);
   }
 
   private CompletableFuture<Exhibit> add(PlacementExhibit placement) {

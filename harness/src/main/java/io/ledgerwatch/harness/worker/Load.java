@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.worker;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.RunState;
@@ -87,8 +88,8 @@ public interface Load {
       boolean able,
       long committed,
       long acknowledged,
-      Effort effort,
-      RunState.Waits waits,
+      @JsonFormat(shape = JsonFormat.Shape.ARRAY) Effort effort,
+      @JsonFormat(shape = JsonFormat.Shape.ARRAY) RunState.Waits waits,
       boolean handingIn,
       boolean stopped,
       List<TransferId> outlived,
@@ -97,7 +98,7 @@ public interface Load {
       boolean awaitsAudit,
       long readsNotJudged,
       @Nullable Holdup holdup) {
-    /** A leader reads thousands a second, so what is empty is not sent. */
+    /** A leader reads thousands a second, so what is empty is not sent, nor are all names. */
     public Status {
       outlived = Objects.requireNonNullElse(outlived, List.of());
       marks = Objects.requireNonNullElse(marks, List.of());

@@ -3,6 +3,8 @@ package io.ledgerwatch.harness.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
@@ -17,8 +19,12 @@ import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Commit;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Members have positions of their own, and the one whose positions findings use goes for good. */
@@ -48,6 +54,84 @@ class FirstMemberGoneSimulationTest {
             Schedules.requireAllHold(
                 8, Schedules.withModes(GoneBeforeTheDamage::new, Mode.OWN_POSITIONS)))
         .containsKey("unbounded");
+  }
+
+  @Test
+  void aCommitThatItToreIsNamedThoughItIsGoneIfItsHistoryListsEveryWrite() {
+    assertThat(
+            Schedules.requireAllHold(
+                3, Schedules.withNoMode(seed -> new GoneAfterATear(seed, true))))
+        .containsKey("named")
+        .doesNotContainKey("bounded");
+  }
+
+  @Test
+  void withoutThatPromiseTheRowMayHaveHadItsNewBalanceAlready() {
+    assertThat(
+            Schedules.requireAllHold(
+                1, Schedules.withNoMode(seed -> new GoneAfterATear(seed, false))))
+        .containsKey("bounded");
+  }
+
+  /** It goes when it is asked what it held in the row that it did not write. */
+  private static final class GoneAfterATear extends BugSchedule {
+    private final Plant plant = new Plant(Bug.TORN_REPLICATION, "primary", 1);
+    private final boolean promised;
+
+    GoneAfterATear(long seed, boolean promised) {
+      super(seed);
+      this.promised = promised;
+      troubled = false;
+      reading = false;
+    }
+
+    @Override
+    public void plan() {
+      underLoad(300, 2000, () -> arm(plant));
+    }
+
+    @Override
+    public Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public Set<Promise> promises() {
+          Set<Promise> all = new HashSet<>(super.promises());
+          if (promised) {
+            all.add(Promise.HISTORY_LISTS_EVERY_WRITE);
+          }
+          return all;
+        }
+
+        @Override
+        public CompletableFuture<Void> scan(
+            String copy, long version, KeyRange range, Consumer<Rows> pages) {
+          if (copy.equals("primary")
+              && range.equals(KeyRange.single(range.from()))
+              && spec.bank().keys().contains(range.from())
+              && plant.hasStruck()) {
+            cluster.copy(copy).goDown(FOR_GOOD);
+            world.mark("gone");
+          }
+          return super.scan(copy, version, range, pages);
+        }
+      };
+    }
+
+    @Override
+    public void judge(RunState report) {
+      require(report.findings().size() == 1, Invariant.RIGHT_FINDING, "not one entry", report);
+      Finding entry = report.findings().get(0);
+      long bad = plant.struck().get(0).version();
+      boolean named = entry.firstBadCommit() != null;
+      require(
+          world.markers().containsKey("gone")
+              && entry.copies().equals(List.of("primary"))
+              && (named ? entry.firstBadCommit() == bad : entry.badAt() >= bad),
+          Invariant.RIGHT_FINDING,
+          plant.toString(),
+          report);
+      world.mark(named ? "named" : "bounded");
+    }
   }
 
   /** It goes when it is asked for the slot of a refused transfer that was applied. */
