@@ -63,6 +63,7 @@ public final class Workload {
   private final long maxAmount;
   private final long key;
   private final Zipf zipf;
+  private final double turnsPerAccount;
   private final long stride;
   private final long strideInverse;
   private final long hottest;
@@ -81,6 +82,7 @@ public final class Workload {
     maxAmount = bank.maxAmount();
     key = Hash.mix(Hash.key(bank.seed()), accounts);
     zipf = new Zipf(accounts, bank.skew());
+    turnsPerAccount = 1.0 / accounts;
     stride = strideFor(accounts);
     strideInverse = BigInteger.valueOf(stride).modInverse(BigInteger.valueOf(accounts)).longValue();
     hottest = Math.floorMod(key, accounts);
@@ -220,7 +222,10 @@ public final class Workload {
    * the key space by its golden section, so any range of keys gets its share of the hot accounts.
    */
   public long accountOfRank(long rank) {
-    return Math.floorMod(product(rank, stride) + hottest, accounts);
+    long account = product(rank, stride) + hottest;
+    // It is nearly always less than one turn too high, which needs no division.
+    account -= accounts & ((accounts - 1 - account) >> (Long.SIZE - 1));
+    return account >= 0 && account < accounts ? account : Math.floorMod(account, accounts);
   }
 
   /** A hold counts as hotter than any account, since it keeps coming back to its two values. */
@@ -232,7 +237,7 @@ public final class Workload {
 
   /** A product may pass 64 bits. Less a near multiple of the modulus, it is small and exact. */
   private long product(long a, long b) {
-    long turns = (long) ((double) a * b / accounts);
+    long turns = (long) ((double) a * b * turnsPerAccount);
     return a * b - turns * accounts;
   }
 

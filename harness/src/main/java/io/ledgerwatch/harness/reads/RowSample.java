@@ -6,6 +6,7 @@ import io.ledgerwatch.api.Values;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.harness.LastPlaces;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -23,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // The keys are passed along, never compared.
 record RowSample(long listedAfter, long position, long[] keys, @Nullable Values values) {
-  private static final long GOLDEN_SECTION = 0x9E3779B97F4A7C15L;
 
   /** The rows that these changes wrote, as they are at the end. The newest come last. */
   static RowSample after(List<Changes> pages, long after, long through) {
@@ -49,20 +49,15 @@ record RowSample(long listedAfter, long position, long[] keys, @Nullable Values 
     return new RowSample(after, through, keys.toArray(), values);
   }
 
-  /** The places whose key comes again later. A table of places is a quarter of a set of keys. */
+  /** The places whose key comes again later. */
   private static BitSet overwritten(Longs keys) {
     BitSet overwritten = new BitSet(keys.size());
-    int bits = Integer.SIZE + 1 - Integer.numberOfLeadingZeros(keys.size());
-    int[] places = new int[1 << bits];
+    LastPlaces places = new LastPlaces(keys.array(), keys.size());
     for (int i = 0; i < keys.size(); i++) {
-      int at = (int) ((keys.get(i) * GOLDEN_SECTION) >>> -bits);
-      while (places[at] != 0 && keys.get(places[at] - 1) != keys.get(i)) {
-        at = (at + 1) & (places.length - 1);
+      int before = places.put(i);
+      if (before != LastPlaces.NONE) {
+        overwritten.set(before);
       }
-      if (places[at] != 0) {
-        overwritten.set(places[at] - 1);
-      }
-      places[at] = i + 1;
     }
     return overwritten;
   }

@@ -7,6 +7,7 @@ import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.audit.workload.Workload;
+import io.ledgerwatch.harness.LastPlaces;
 import io.ledgerwatch.harness.reads.WorkerReads;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -14,11 +15,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
-import org.agrona.collections.Long2LongHashMap;
 
 /** Turns a round's intents into one read, and that read into transactions. */
 abstract sealed class Batch permits RowBatch, PaymentBatch {
-  static final int NONE = -1;
+  static final int NONE = LastPlaces.NONE;
   private static final int MOST_RACING = 4;
 
   final Workload source;
@@ -58,12 +58,8 @@ abstract sealed class Batch permits RowBatch, PaymentBatch {
         : new RowBatch(bank, source, capacity, chains);
   }
 
-  /**
-   * Returns the transfer's number in this batch, or {@link #NONE} if it is left out.
-   *
-   * @param scratch empty at first; the caller keeps it, to use it for the next batch too
-   */
-  abstract int add(Receipt intent, WorkerStream stream, Long2LongHashMap scratch);
+  /** Returns the transfer's number in this batch, or {@link #NONE} if it is left out. */
+  abstract int add(Receipt intent, WorkerStream stream);
 
   abstract long[] keysToRead();
 

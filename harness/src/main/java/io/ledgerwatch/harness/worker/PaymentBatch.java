@@ -14,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * A batch whose transfers the store's own function makes. It reads and writes slots alone.
@@ -35,7 +34,7 @@ final class PaymentBatch extends Batch {
   }
 
   @Override
-  int add(Receipt intent, WorkerStream stream, Long2LongHashMap scratch) {
+  int add(Receipt intent, WorkerStream stream) {
     Receipt original =
         intent.repeats() ? source.draw(stream.id(), intent.sequence() - intent.back()) : intent;
     Outcome outcome = intent.repeats() ? stream.outcome(original.sequence()) : Outcome.UNKNOWN;

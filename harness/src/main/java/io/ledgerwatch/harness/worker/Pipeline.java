@@ -14,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.agrona.collections.Long2LongHashMap;
 
 /** Starts rounds when the pacer allows, and takes each through the log and the store. */
 final class Pipeline {
@@ -33,7 +32,7 @@ final class Pipeline {
   private final WorkerHealth health;
   private final Workload workload;
   private final Acknowledgements acknowledgements;
-  private final Long2LongHashMap accounts = new Long2LongHashMap(Batch.NONE);
+
   private final List<Round> logging = new ArrayList<>();
 
   /** The rounds of the trickle, of which the pacer knows nothing. */
@@ -189,7 +188,7 @@ final class Pipeline {
     long readAt = loop.nanoTime();
     spent.took(TimeSpent.Step.LOG, readAt - round.drawnAt());
     atTheStore.put(round, readAt);
-    long[] keys = round.keysToRead(accounts);
+    long[] keys = round.keysToRead();
     if (keys.length == 0) {
       abandon(round);
       return;

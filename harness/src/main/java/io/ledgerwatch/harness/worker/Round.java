@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Transfers that go together: to the log, through one read, and to the store in one batch. The
@@ -69,15 +68,14 @@ final class Round {
   }
 
   /** The rows to read. Only recorded intents go on. */
-  long[] keysToRead(Long2LongHashMap scratch) {
-    scratch.clear();
+  long[] keysToRead() {
     for (Part part : parts) {
       if (!part.recorded || part.stream.isSealed()) {
         continue;
       }
 
       for (int i = part.first; i < part.end; i++) {
-        transfers[i] = batch.add(intents[i], part.stream, scratch);
+        transfers[i] = batch.add(intents[i], part.stream);
       }
     }
     return batch.keysToRead();

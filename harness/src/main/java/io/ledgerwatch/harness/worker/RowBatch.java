@@ -8,9 +8,9 @@ import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.audit.workload.HoldPool;
 import io.ledgerwatch.audit.workload.Operation;
 import io.ledgerwatch.audit.workload.Workload;
+import io.ledgerwatch.harness.LastPlaces;
 import io.ledgerwatch.harness.reads.WorkerReads;
 import java.util.Arrays;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * A batch that reads the accounts of its transfers, and writes their new balances.
@@ -32,6 +32,8 @@ final class RowBatch extends Batch {
   /** For each row, the earlier row of the same account that it is chained to. */
   private final int[] earlier;
 
+  private final LastPlaces lastRows;
+
   private int rows;
   private boolean hasRival;
   private int noBalance = NONE;
@@ -43,15 +45,16 @@ final class RowBatch extends Batch {
     holds = bank.holds();
     keys = new long[capacity * bank.terms().mostRows()];
     earlier = new int[keys.length];
+    lastRows = new LastPlaces(keys, keys.length - capacity);
   }
 
   @Override
-  int add(Receipt intent, WorkerStream stream, Long2LongHashMap lastRowOfAccount) {
+  int add(Receipt intent, WorkerStream stream) {
     int slot = rows + intent.legs();
     boolean shares = false;
     for (int row = rows; row < slot; row++) {
       keys[row] = intent.account(row - rows);
-      earlier[row] = (int) lastRowOfAccount.get(keys[row]);
+      earlier[row] = lastRows.of(keys[row]);
       shares |= earlier[row] != NONE;
     }
     if (races(intent, stream)) {
@@ -63,7 +66,7 @@ final class RowBatch extends Batch {
       return NONE;
     } else {
       for (int row = rows; row < slot; row++) {
-        lastRowOfAccount.put(keys[row], row);
+        lastRows.put(row);
       }
     }
     long absent = holds.mustBeAbsentFor(intent);
