@@ -9,6 +9,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 |---|---|---|
 | [One audit](one-audit.md) | A commit is known by its receipt, heartbeats are the clock, and rows are captured before they are judged. | |
 | [One package for the workload](workload-seam.md) | Checks ask an operation for its legs, and the bank for its rules. | |
+| [Many legs, holds and shared limits](operations.md) | An absent hold is shown to every check as a balance of 0. A limit is checked backwards from each snapshot. | |
 | [A count says "at least"](counts-say-at-least.md) | A loss is not called exact where disks may have gone back together, or the slots may be an earlier run's. | |
 | [Whose outage](whose-outage.md) | Heartbeats that commit refute the word of a node that was cut off. | |
 | [The last call in a busy fleet](last-call-in-a-fleet.md) | Only a few silent auditors are asked again at a time. | |

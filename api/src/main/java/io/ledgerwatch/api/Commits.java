@@ -42,6 +42,13 @@ public final class Commits {
     Arrays.fill(statuses, Status.UNKNOWN);
   }
 
+  /** The answers to a batch of which nothing has been sent. */
+  public static Commits refused(int transactions) {
+    Commits answers = new Commits(transactions);
+    Arrays.fill(answers.statuses, Status.REFUSED);
+    return answers;
+  }
+
   public int size() {
     return statuses.length;
   }

@@ -2,6 +2,7 @@ package io.ledgerwatch.api;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * A batch of independent transactions, column by column. A transaction is a run of writes, and
@@ -59,17 +60,19 @@ public record Transactions(
 
   /** Adds to the open transaction a write that replaces row {@code row} of a read. */
   public void write(long key, LatestRows read, int row, byte[] value, int length) {
-    keys.add(key);
-    stamps.add(read.stamps().get(row));
-    expected.add(read.values(), row);
+    expect(key, read, row);
     values.add(value, 0, length);
+  }
+
+  /** Adds to the open transaction the deletion of row {@code row} of a read. */
+  public void delete(long key, LatestRows read, int row) {
+    expect(key, read, row);
+    values.addAbsent();
   }
 
   /** Adds to the open transaction a row that it depends on, and leaves as it was read. */
   public void read(long key, LatestRows read, int row) {
-    keys.add(key);
-    stamps.add(read.stamps().get(row));
-    expected.add(read.values(), row);
+    expect(key, read, row);
     values.add(read.values(), row);
   }
 
@@ -107,17 +110,41 @@ public record Transactions(
   public Transactions only(int... transactions) {
     Transactions some = new Transactions(transactions.length);
     for (int transaction : transactions) {
-      for (int write = firstWrite(transaction); write < endWrite(transaction); write++) {
-        some.keys.add(keys.get(write));
-        some.stamps.add(stamps.get(write));
-        some.expected.add(expected, write);
-        some.values.add(values, write);
-      }
-      if (!payments.isEmpty()) {
-        some.payments.add(payments.get(transaction));
-      }
+      some.open(this, transaction);
       some.end();
     }
     return some;
+  }
+
+  /** This batch, in which some of the transactions also {@link #read} one row. */
+  public Transactions withRead(IntPredicate transactions, long key, LatestRows row) {
+    Transactions all = new Transactions(keys.size() + size());
+    for (int transaction = 0; transaction < size(); transaction++) {
+      all.open(this, transaction);
+      if (transactions.test(transaction)) {
+        all.read(key, row, 0);
+      }
+      all.end();
+    }
+    return all;
+  }
+
+  private void expect(long key, LatestRows read, int row) {
+    keys.add(key);
+    stamps.add(read.stamps().get(row));
+    expected.add(read.values(), row);
+  }
+
+  /** Begins a transaction as a copy of one in another batch. */
+  private void open(Transactions other, int transaction) {
+    for (int write = other.firstWrite(transaction); write < other.endWrite(transaction); write++) {
+      keys.add(other.keys.get(write));
+      stamps.add(other.stamps.get(write));
+      expected.add(other.expected, write);
+      values.add(other.values, write);
+    }
+    if (!other.payments.isEmpty()) {
+      payments.add(other.payments.get(transaction));
+    }
   }
 }

@@ -205,6 +205,8 @@ final class RoundTrip {
     Kind kind = Kind.REPLACE;
     if (old == null) {
       kind = now == null ? Kind.STAY_ABSENT : Kind.INSERT;
+    } else if (old.equals(now)) {
+      kind = Kind.HOLD;
     } else if (now == null) {
       kind = Kind.DELETE;
     } else if (table == SqlTable.ACCOUNT && style.writesDifferences()) {

@@ -7,18 +7,27 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
+import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.api.kit.WithinARun;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.testing.KnownIssue;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -148,6 +157,69 @@ class OthersDataTest extends OnASharedServer {
     }
     ADAPTER.release(settings);
     return settings;
+  }
+
+  @Test
+  void aTransferThatOutlastsItsRunIsRefusedInTheNext() {
+    long mark = Keys.of(Keys.MARKERS, 7);
+    StoreSettings settings = server.settings("outlasted_transfer");
+    ADAPTER.claim(settings, TestCluster.NEEDS);
+    try (Bank bank = new Bank(ADAPTER.open(settings))) {
+      bank.insist(0, "5");
+      bank.insist(mark, "1");
+      CompletableFuture<Void> wakes = new CompletableFuture<>();
+      Store stopped =
+          new ForwardingStore(bank.store()) {
+            @Override
+            public CompletableFuture<Commits> commit(Transactions batch) {
+              return wakes.thenCompose(awake -> super.commit(batch));
+            }
+          };
+      assertThat(transfer(new WithinARun(bank.store(), mark, "1"), 0, "5", "4").join())
+          .isEqualTo(Commits.Status.COMMITTED);
+      CompletableFuture<Commits.Status> late =
+          transfer(new WithinARun(stopped, mark, "1"), 1, "4", "3");
+      await().until(() -> wakes.getNumberOfDependents() > 0);
+
+      ADAPTER.release(settings);
+      ADAPTER.claim(settings, TestCluster.NEEDS);
+      bank.insist(0, "4");
+      bank.insist(mark, "2");
+      wakes.complete(null);
+
+      assertThat(late.join()).isEqualTo(Commits.Status.REFUSED);
+      assertThat(bank.latest(0)).isEqualTo("4");
+    } finally {
+      ADAPTER.remove(settings);
+    }
+  }
+
+  @Test
+  void aLedgersPaymentCanReadItsRunsMark(@TempDir Path dir) throws IOException {
+    long mark = Keys.of(Keys.MARKERS, 7);
+    StoreSettings settings =
+        OwnLedger.settings(
+            server.settings("marked_ledger"),
+            dir,
+            Style.CUSTOM,
+            OwnLedger.TABLE + OwnLedger.function(""));
+    try (Bank bank = OwnLedger.open(settings)) {
+      bank.insist(mark, "1");
+
+      assertThat(OwnLedger.pay(new Bank(new WithinARun(bank.store(), mark, "1")), 5))
+          .containsExactly(Commits.Status.COMMITTED);
+    } finally {
+      ADAPTER.remove(settings);
+    }
+  }
+
+  private static CompletableFuture<Commits.Status> transfer(
+      Store store, long slot, String was, String is) {
+    Transactions batch = new Transactions(2);
+    Bank.write(batch, 0, was, is);
+    Bank.write(batch, OwnLedger.slot(slot), null, "1");
+    batch.end();
+    return store.commit(batch).thenApply(answers -> answers.status(0));
   }
 
   @Test

@@ -48,11 +48,7 @@ public final class Downstream extends ForwardingStore {
 
   @Override
   public CompletableFuture<Commits> commit(Transactions batch) {
-    Commits answers = new Commits(batch.size());
-    for (int i = 0; i < batch.size(); i++) {
-      answers.set(i, Commits.Status.REFUSED, 0);
-    }
-    return CompletableFuture.completedFuture(answers);
+    return CompletableFuture.completedFuture(Commits.refused(batch.size()));
   }
 
   @Override

@@ -22,11 +22,15 @@ public record EarlierAccounts(long count, BigDecimal sum) {
   public static final EarlierAccounts NONE = new EarlierAccounts(0, BigDecimal.ZERO);
 
   /**
-   * Those that a copy has now. Fails, with the remedy, while it has any other row beyond the bank.
+   * Those that a copy has now. Fails, with the remedy, while it has any other row beyond the bank,
+   * or any hold.
    */
   public static CompletableFuture<EarlierAccounts> on(Store plain, String copy, Bank bank) {
     WantedRows beyond =
-        WantedRows.all(new KeyRange(bank.size(), KeyRange.table(Keys.ACCOUNTS).to()));
+        WantedRows.all(
+            new KeyRange(
+                bank.holds().comeAndGo() ? bank.accounts() : bank.size(),
+                KeyRange.table(Keys.ACCOUNTS).to()));
     Finder finder = new Finder(copy, bank);
     return new CurrentSnapshots(plain, copy)
         .look((snapshot, shown) -> beyond.from(snapshot, finder::take))
@@ -38,6 +42,7 @@ public record EarlierAccounts(long count, BigDecimal sum) {
     private final long first;
     private EarlierAccounts found = NONE;
     private long last;
+    private boolean keepsAHold;
 
     Finder(String copy, Bank bank) {
       this.copy = copy;
@@ -48,6 +53,10 @@ public record EarlierAccounts(long count, BigDecimal sum) {
     void take(Rows page) {
       for (int i = 0; i < page.size(); i++) {
         long balance = Decimal.read(page.values(), i);
+        if (page.keys().get(i) < first) {
+          keepsAHold |= balance != 0;
+          continue;
+        }
         last = Math.max(last, page.keys().get(i));
         if (balance >= 0) {
           found = new EarlierAccounts(found.count + 1, found.sum.add(BigDecimal.valueOf(balance)));
@@ -56,6 +65,12 @@ public record EarlierAccounts(long count, BigDecimal sum) {
     }
 
     EarlierAccounts result() {
+      if (keepsAHold) {
+        throw new StoreException(
+            StoreException.Kind.UNAVAILABLE,
+            copy
+                + " to delete the holds that were tried before the load; load.holds needs a pipeline that carries deletions");
+      }
       if (first + found.count != last + 1) {
         throw new StoreException(
             StoreException.Kind.UNAVAILABLE,

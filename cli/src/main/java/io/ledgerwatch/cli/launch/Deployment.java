@@ -41,6 +41,7 @@ import io.ledgerwatch.cli.store.Adapters;
 import io.ledgerwatch.cli.store.ExternalStore;
 import io.ledgerwatch.cli.store.Followers;
 import io.ledgerwatch.cli.store.Identities;
+import io.ledgerwatch.cli.store.LeftHolds;
 import io.ledgerwatch.cli.store.LogTrial;
 import io.ledgerwatch.cli.store.RunStore;
 import io.ledgerwatch.wire.Json;
@@ -252,6 +253,11 @@ public final class Deployment implements AutoCloseable {
       tryLogs(putMark(), firstBalance);
     }
     followers.forEach(follower -> Followers.claim(plan.store(), follower));
+    if (LeftHolds.areFearedIn(plan)) {
+      try (Store real = store.adapter().open(store.settings())) {
+        LeftHolds.empty(real, plan.bank());
+      }
+    }
     return warnings;
   }
 

@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.node;
 
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.kit.WithinARun;
 import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Servers;
@@ -106,7 +107,10 @@ public final class NodeMain {
         store -> CutOffStore.whenever(store, () -> cuts.hides(members));
     Optional<String> mark = fleetRun.map(Identity::run).or(() -> RunFolder.read(folder.claimed()));
     UnaryOperator<Store> leased =
-        store -> fleetRun.map(run -> leased(store, wiring, run)).orElse(store);
+        store ->
+            fleetRun
+                .map(run -> leased(store, wiring, run, connection.adapter().takesReads()))
+                .orElse(store);
     return switch (role) {
       case WORKER, LOG, AUDITOR ->
           HarnessNode.start(
@@ -142,13 +146,14 @@ public final class NodeMain {
     return store;
   }
 
-  private Store leased(Store store, Wiring wiring, Identity run) {
+  private Store leased(Store store, Wiring wiring, Identity run, boolean takesReads) {
     String host = wiring.address(name).host();
     Lobby lobby = new Lobby(wiring, host);
     Panel panel = Panel.of(host, lobby.hostsWithNodes());
     RunMark mark = new RunMark(store);
     return new CutOffStore(
-        store, new Lease(run, panel, () -> mark.says(run), lobby::ask, System::nanoTime));
+        takesReads ? new WithinARun(store, RunMark.KEY, run.run()) : store,
+        new Lease(run, panel, () -> mark.says(run), lobby::ask, System::nanoTime));
   }
 
   /** The launcher's reaper ends its nodes. This is for when both were killed at once. */

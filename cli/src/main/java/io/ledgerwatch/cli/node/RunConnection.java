@@ -73,6 +73,9 @@ public final class RunConnection implements AutoCloseable {
     if (ofMembers.isPresent() || Copies.exactPositions(members, members.copies().get(0))) {
       return ofMembers;
     }
+    if (wiring.spec().bank().terms().mix().sharedLimits()) {
+      return Optional.of("load.shared_limits needs a store that lists the changes of each commit");
+    }
     UnaryOperator<Store> asItIs = UnaryOperator.identity();
     try (Store all =
         join(openStore(), wiring.followers(), one -> open(one, asItIs), false, System::nanoTime)) {
@@ -141,7 +144,11 @@ public final class RunConnection implements AutoCloseable {
 
   /** Opens a real store through its adapter, with no follower. */
   Store openAdapter() {
-    return adapters().adapter(wiring.kind(), wiring.settings()).open(wiring.settings());
+    return adapter().open(wiring.settings());
+  }
+
+  StoreAdapter adapter() {
+    return adapters().adapter(wiring.kind(), wiring.settings());
   }
 
   /**

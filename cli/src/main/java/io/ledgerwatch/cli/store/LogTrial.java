@@ -98,7 +98,7 @@ public final class LogTrial {
             });
   }
 
-  private static void join(CompletableFuture<Void> write) {
+  static void join(CompletableFuture<Void> write) {
     try {
       write.join();
     } catch (CompletionException e) {

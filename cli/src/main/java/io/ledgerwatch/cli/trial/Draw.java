@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.trial;
 
+import io.ledgerwatch.audit.workload.Operation;
 import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.hosted.Switch;
@@ -51,6 +52,7 @@ final class Draw {
     Draw draw = new Draw(seed);
     draw.set("seed", seed);
     draw.sizes();
+    draw.operations(new SplittableRandom(~seed));
     draw.faults();
     List<Switch> bugs = Subject.bugs();
     Switch planted =
@@ -77,6 +79,19 @@ final class Draw {
     // One election takes a sixth of so short a run, and is no pause.
     set("pass.min_load", 0.5);
     set("pass.max_pause", "30s");
+  }
+
+  /**
+   * One run in three has more than plain transfers, unless its bank is too small to commit them.
+   */
+  private void operations(SplittableRandom own) {
+    if (own.nextInt(3) == 0 && file.plan().bank().accounts() >= 100) {
+      boolean holds = own.nextInt(4) > 0;
+      set("load.legs", own.nextInt(2, Operation.MOST_LEGS + 1));
+      set("bank.currencies", own.nextInt(1, 4));
+      set("load.holds", holds ? 0.3 : 0);
+      set("load.shared_limits", holds && own.nextBoolean());
+    }
   }
 
   private void faults() {

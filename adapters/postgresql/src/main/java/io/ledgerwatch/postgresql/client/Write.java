@@ -272,7 +272,7 @@ public record Write(SqlTable table, Kind kind) {
     for (Kind kind : List.of(Kind.INSERT, Kind.REPLACE, Kind.DELETE, Kind.STAY_ABSENT)) {
       Stream.of(SqlTable.values()).forEach(table -> all.add(new Write(table, kind)));
     }
-    all.add(new Write(SqlTable.RECEIPT, Kind.HOLD));
+    Stream.of(SqlTable.values()).forEach(table -> all.add(new Write(table, Kind.HOLD)));
     return all.stream().distinct().toList();
   }
 }

@@ -1,0 +1,59 @@
+# Many legs, holds and shared limits
+
+## The problem
+
+Every transfer updated two or three rows that always exist. So a run could not meet a lost insert, a row that comes back, or write skew.
+Six ordinary ledgers were tried as a new user would try them. All six were refused or failed though they were right, and five of six planted mistakes were caught only by SQL that the user wrote.
+
+## Holds: what an absent row is
+
+A review listed about ten classes that take an account's row to exist: the rolling back of reads, the judging of followers row by row, the search after a loss, and the readers. To all of them an absent row and junk were one value.
+
+| option | cost | outcome |
+|---|---|---|
+| Teach each check that a row in the holds' range may be absent | about 60 places read a balance, and 20 more test for absence | Not built. Every later check would have had to know it too. |
+| Show an absent hold as a row with 0, in one wrapper of the store (`HoldRows`) | one class of 200 lines; a page with a hold in it is copied once | Chosen. No check has a case for holds. |
+
+The wrapper fills a scan's gaps with zeros, and turns a write of 0 into a delete. A row that really holds 0 reads as junk, so a delete that leaves an empty row is still seen.
+The simulation's first 1,000 seeds with holds needed no change to any existing check. The price is that evidence and findings show 0 for an absent hold, and each finding says so.
+
+The plan was to put holds in a fixed, high range of keys. They follow the accounts directly instead. Arrays that are sized by the bank, the claim of a prefix and the layout of pieces then needed only `Bank.size()`.
+The cost is that a follower may keep an earlier run's rows in that range. The launcher therefore inserts and deletes each hold once (`LeftHolds`). A leader may not do that: a deposed leader's late insert would be a false alarm in the middle of the load.
+
+## Money must not drift
+
+Three draws looked harmless and would have starved a long run.
+
+- A capture to any account drains the holds' fixed payers. Paying the payer of any other hold still moves all money to the holds with the smallest amounts. So two partners have one amount, and pay each other.
+- Further legs that are all payees drain the hot first account. Each is now as likely a payer.
+- With four currencies the hottest account is 30% of its currency, and a payee is never the payer. It paid about a sixth more than it got, which a unit test showed. Payer and payee now swap by a coin. Plain transfers keep their draw, which has a smaller bias.
+
+## Shared limits: where the state lives
+
+A placing may break a limit whose other hold was placed many windows before.
+
+| option | outcome |
+|---|---|
+| Check each snapshot, and let no operation end a hold whose partner exists | A second skewed commit can heal the breach between two snapshots. Rejected as a false pass. |
+| Summarize each piece as masks of what it needs and leaves | The summaries do not add in any order, and tallies do. |
+| Carry the pool's state in the progress | It needs a migration, and a rule for every gap and takeover. |
+| List the operations on the 32 limited holds in each tally, and walk back from the snapshot | Chosen. The snapshot gives the state at the end, so nothing is carried. |
+
+The limit is judged only once a stretch has passed every other check. Judged earlier, a replica that skips a void would also be accused of a broken limit.
+Two wrong guesses showed in the simulation. The finding first named only the copies that had a snapshot, and so seemed to clear the others. And a breach that a replica with its own positions showed first was filed with bounds, though the first member named the commit a moment later.
+
+Rivals share no account. With one payer, the payer's row stops the second placing before the insert is tested at all. They are sent in a call each, because PostgreSQL runs a batch in series. At repeatable read it then broke a limit with the run's first pair of rivals.
+
+## A team's own ledger
+
+A hold is a lasting escrow account there, so the wrapper is left out and the same tallies apply.
+
+For UUID keys, mapping numbers to keys in every reader of the adapter would have touched the scans, both readers of the WAL and the followers. The run instead adds a column of numbers to the table that the setup has made, and passes keys to the functions. It is about 50 lines, and no reader changed.
+
+## A late request of an earlier run
+
+A transfer to an empty slot fits any run. On a fleet it now also reads the run's mark (`WithinARun`). Fences do not, since they must settle transfers in a store that has lost the mark with everything else. One machine does not either: its prefix cannot be claimed while its processes live, and the read would keep the first seconds of each run from being spelled.
+
+## What real systems showed
+
+`etcdctl make-mirror` copies every key again when it starts, and deletes none. After a restart the mirror kept seven holds that had been captured meanwhile. With no restart it passes.
