@@ -1,7 +1,11 @@
 package io.ledgerwatch.api;
 
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** What the store said to each transaction of a batch. Each is unknown until it is set. */
 public final class Commits {
@@ -30,6 +34,8 @@ public final class Commits {
   private final long[] heardAt;
   private final boolean[] confined;
   private final boolean[] early;
+
+  private final Queue<String> errors = new ConcurrentLinkedQueue<>();
 
   public Commits(int transactions) {
     statuses = new Status[transactions];
@@ -118,8 +124,20 @@ public final class Commits {
             || members[transaction] == NO_MEMBER);
   }
 
+  /**
+   * Optional. The store's words for why a transaction failed, which the report counts and shows.
+   */
+  public void noteError(String message) {
+    errors.add(message);
+  }
+
+  public Collection<String> errors() {
+    return Collections.unmodifiableCollection(errors);
+  }
+
   /** Takes over all that is known of a part of the batch, whose transactions have these places. */
   public void put(int[] places, Commits part) {
+    errors.addAll(part.errors);
     for (int i = 0; i < places.length; i++) {
       set(places[i], part.status(i), part.version(i));
       members[places[i]] = part.members[i];

@@ -98,6 +98,16 @@ public interface StoreAdapter {
     return Long.toString(position);
   }
 
+  /**
+   * Called before the claim if the plan has followers, which get the commits in the order of the
+   * store's own log. It refuses a store whose history cannot keep to that order.
+   *
+   * @return the settings with which the store is claimed and opened
+   */
+  default StoreSettings withFollowers(StoreSettings settings) {
+    return settings;
+  }
+
   /** Opens a connection. It must succeed while members of the store are down. */
   Store open(StoreSettings settings);
 

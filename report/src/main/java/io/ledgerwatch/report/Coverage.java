@@ -9,18 +9,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ledgerwatch the release that made the run, or empty in a report that does not say
  * @param members of a real store; the reference store has none
+ * @param errors the commonest first
  */
 public record Coverage(
     String ledgerwatch,
     List<Member> members,
     List<Follower> followers,
-    List<IngredientUse> ingredients) {
+    List<IngredientUse> ingredients,
+    List<WriteError> errors) {
   public static final Coverage UNKNOWN = new Coverage("", List.of(), List.of());
 
   /** Of a run with no ingredients. */
   public Coverage(String ledgerwatch, List<Member> members, List<Follower> followers) {
-    this(ledgerwatch, members, followers, List.of());
+    this(ledgerwatch, members, followers, List.of(), List.of());
   }
+
+  /**
+   * One of the commonest errors with which the store answered a write.
+   *
+   * @param message of one such answer; the others differ from it only in their numbers
+   */
+  public record WriteError(String message, long count) {}
 
   /**
    * How much one ingredient was tested. One that has never worked is no coverage.

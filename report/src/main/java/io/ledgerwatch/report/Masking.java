@@ -71,6 +71,9 @@ public final class Masking {
                 one ->
                     new Coverage.IngredientUse(
                         one.name(), one.kind(), one.worked(), one.failed(), text(one.error())))
+            .toList(),
+        known.errors().stream()
+            .map(one -> new Coverage.WriteError(text(one.message()), one.count()))
             .toList());
   }
 

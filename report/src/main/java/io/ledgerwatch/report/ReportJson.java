@@ -33,6 +33,7 @@ public final class ReportJson {
           .add(AppliedFault.class, "recoveredMillis", null)
           .add(ReadCounts.class, "unreadMillisByCopy", Map.of())
           .add(Coverage.class, "ingredients", List.of())
+          .add(Coverage.class, "errors", List.of())
           .add(Report.class, "coverage", Coverage.UNKNOWN)
           .add(Report.class, "latency", null)
           .add(Report.class, "lostPayments", null)

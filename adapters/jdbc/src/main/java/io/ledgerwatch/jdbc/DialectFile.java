@@ -19,7 +19,17 @@ import java.util.stream.Stream;
 /** What one kind of database spells in its own way. The file {@code standard} lists every key. */
 public final class DialectFile {
   private static final String STANDARD = "standard";
-  private static final List<String> BUNDLED = List.of(STANDARD, "postgresql", "mysql", "mariadb");
+  private static final List<String> BUNDLED =
+      List.of(
+          STANDARD,
+          "postgresql",
+          "mysql",
+          "mariadb",
+          "cockroachdb",
+          "oracle",
+          "sqlserver",
+          "tidb",
+          "yugabytedb");
   private static final String EXTENDS = "extends";
   private static final String DRIVER_PROPERTY = "driver.";
   private static final List<String> REQUIRED =
@@ -31,8 +41,7 @@ public final class DialectFile {
           "journal_id",
           "begin_snapshot",
           "lock_account",
-          "identity",
-          "writable",
+          "limit",
           "missing_table");
 
   private final Map<String, String> values;
@@ -91,6 +100,20 @@ public final class DialectFile {
       throw refusal("the key table must hold both {prefix} and {table}");
     }
     return dialect;
+  }
+
+  DialectFile with(String key, String value) {
+    Map<String, String> changed = new TreeMap<>(values);
+    changed.put(key, value);
+    return new DialectFile(changed);
+  }
+
+  boolean isSet(String key) {
+    return isYes(text(key));
+  }
+
+  static boolean isYes(String answer) {
+    return answer.matches("(?i)1|t|true");
   }
 
   /** It is empty if the dialect has nothing for this key. */

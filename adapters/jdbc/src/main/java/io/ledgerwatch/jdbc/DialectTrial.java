@@ -6,42 +6,61 @@ import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Tries a dialect before a run. One that breaks an assumption of the journal would make a sound
- * database look wrong, so it is refused, with everything that is amiss in one message.
+ * Tries a dialect on the run's tables. One that breaks an assumption of the journal would make a
+ * sound database look wrong, so it is refused, with everything that is amiss in one message.
+ *
+ * @param runs the journal as the run will write it
  */
-record DialectTrial(JdbcServer writer, JournalTables tables) {
+record DialectTrial(JdbcServer writer, JournalTables tables, Journal runs) {
   private static final int TURNS = 6;
 
-  /** Asks every endpoint all of the dialect's questions. It writes nothing. */
-  static void askQueries(JdbcCluster cluster) {
-    List<Runnable> trials = new ArrayList<>();
-    for (JdbcServer server : cluster.servers()) {
-      trials.add(() -> server.call(JdbcServer.USUAL, server::term));
-      trials.add(() -> server.call(JdbcServer.USUAL, connection -> server.ask(connection, "life")));
+  /** Makes the run's tables, leaves them empty, and gives all that is amiss. */
+  Set<String> run() {
+    Set<String> faults = new LinkedHashSet<>();
+    Set<String> made = new HashSet<>();
+    for (String table : JournalTables.DATA) {
+      String create = tables.create(table).strip();
+      if (tries(
+          faults,
+          create + " failed",
+          () -> writer.write(JdbcServer.SLOW, connection -> Sql.execute(connection, create)))) {
+        made.add(table);
+      }
     }
-    requireAll(trials);
-  }
-
-  /** It needs the run's new tables, and leaves them empty. */
-  void run() {
-    requireAll(
-        List.of(
-            this::requireRisingIds,
-            this::requireStillSnapshot,
-            this::requireLock,
-            this::requireWrites));
-    writer.run(
-        JdbcServer.USUAL,
-        connection ->
-            Sql.execute(connection, "DELETE FROM " + journal() + " WHERE id IS NOT NULL"));
+    if (made.contains("account")) {
+      tries(faults, "the dialect's key lock_account failed", this::requireLock);
+      tries(faults, "the dialect's key limit failed", this::requireLimit);
+    }
+    if (made.containsAll(List.of("marker", JournalTables.JOURNAL))
+        && tries(faults, "a trial insert into " + journal() + " failed", this::requireRisingIds)) {
+      tries(faults, "the dialect's key begin_snapshot failed", this::requireStillSnapshot);
+      tries(
+          faults,
+          "a read of " + journal() + " beside an open transaction failed",
+          this::requireNoUncommittedRow);
+    }
+    if (made.containsAll(JournalTables.DATA)) {
+      tries(
+          faults,
+          "a trial write to the run's new tables failed",
+          () -> writer.write(JdbcServer.USUAL, this::writeAndRollBack));
+    }
+    if (faults.isEmpty()) {
+      writer.write(JdbcServer.USUAL, new InsertedJournal(tables, false)::take);
+      tries(faults, "the dialect's key tidy failed", () -> writer.tidy(tables));
+    }
+    return faults;
   }
 
   /** Two sessions take turns, which shows a sequence that gives each session a block of ids. */
@@ -71,17 +90,28 @@ record DialectTrial(JdbcServer writer, JournalTables tables) {
   }
 
   private void requireLock() {
-    writer.call(JdbcServer.USUAL, connection -> Sql.text(connection, tables.lockAccount(), 0L));
+    writer.write(JdbcServer.USUAL, connection -> Sql.text(connection, tables.lockAccount(), 0L));
   }
 
-  /** During a run, a write that fails is only counted, and the database's reason is not shown. */
-  private void requireWrites() {
-    try {
-      writer.run(JdbcServer.USUAL, this::writeAndRollBack);
-    } catch (StoreException e) {
-      throw new IllegalArgumentException(
-          "a trial write to the run's new tables failed on " + e.getMessage(), e);
-    }
+  private void requireLimit() {
+    String query =
+        "SELECT id FROM " + tables.name(SqlTable.ACCOUNT) + " ORDER BY 1 " + tables.limit(1);
+    writer.call(JdbcServer.USUAL, connection -> Sql.text(connection, query));
+  }
+
+  /** A heartbeat reads the whole journal while transfers write to it. */
+  private void requireNoUncommittedRow() {
+    writer.write(
+        JdbcServer.USUAL,
+        open -> {
+          new InsertedJournal(tables, false).insert(open, "uncommitted");
+          boolean seen = writer.transfers().call(this::bodiesAtOnce).contains("uncommitted");
+          open.rollback();
+          if (seen) {
+            throw new IllegalArgumentException(
+                "the database shows rows that are not committed, at the level read committed");
+          }
+        });
   }
 
   private void writeAndRollBack(Connection connection) throws SQLException {
@@ -94,37 +124,50 @@ record DialectTrial(JdbcServer writer, JournalTables tables) {
       writes.write(connection, table.key(0), smallest, null);
     }
     tables.cuts().begin(connection);
-    tables.cuts().cut(connection, new InsertedJournal(tables), List.of());
+    runs.append(connection, List.of());
+    tables.cuts().cut(connection, runs, List.of());
     connection.rollback();
   }
 
   private void insert(Connections session, String body) {
     session.call(
         connection -> {
-          new InsertedJournal(tables).insert(connection, body);
+          connection.setAutoCommit(true);
+          new InsertedJournal(tables, false).insert(connection, body);
           return true;
         });
   }
 
+  /** A driver may have no limit on a silent server, but it must have one on a statement. */
+  private List<String> bodiesAtOnce(Connection connection) throws SQLException {
+    List<String> bodies = new ArrayList<>();
+    try (Statement query = connection.createStatement()) {
+      query.setQueryTimeout((int) JdbcServer.QUICK.toSeconds());
+      for (ResultSet rows = query.executeQuery("SELECT body FROM " + journal()); rows.next(); ) {
+        bodies.add(rows.getString(1));
+      }
+    }
+    return bodies;
+  }
+
   private List<String> bodies(Connection connection) throws SQLException {
-    return new InsertedJournal(tables).bodies(connection);
+    return new InsertedJournal(tables, false).bodies(connection);
   }
 
   private String journal() {
     return tables.name(JournalTables.JOURNAL);
   }
 
-  private static void requireAll(List<Runnable> trials) {
-    Set<String> failures = new LinkedHashSet<>();
-    for (Runnable trial : trials) {
-      try {
-        trial.run();
-      } catch (StoreException | IllegalArgumentException e) {
-        failures.add(String.valueOf(e.getMessage()));
-      }
+  /** Says whether the database took the trial's statements. */
+  private static boolean tries(Set<String> faults, String failure, Runnable trial) {
+    try {
+      trial.run();
+    } catch (StoreException e) {
+      faults.add(failure + " on " + e.getMessage());
+      return false;
+    } catch (IllegalArgumentException e) {
+      faults.add(String.valueOf(e.getMessage()));
     }
-    if (!failures.isEmpty()) {
-      throw new IllegalArgumentException(String.join(". Also, ", failures));
-    }
+    return true;
   }
 }

@@ -8,21 +8,30 @@ import java.util.List;
 import java.util.function.LongPredicate;
 
 /** A journal in which each transaction inserts one row of its own. That takes no trigger. */
-record InsertedJournal(JournalTables tables) implements Journal {
+record InsertedJournal(JournalTables tables, boolean hasGate) implements Journal {
   private record Entry(long id, String body) {}
 
   @Override
   public void append(Connection connection, List<RowImages> writes) throws SQLException {
     insert(connection, RowImages.encode(writes));
+    atTheGate(connection, "pass_gate");
   }
 
   void insert(Connection connection, String body) throws SQLException {
     Sql.update(connection, "INSERT INTO " + name() + " (body) VALUES (?)", body);
   }
 
+  /**
+   * On some databases one statement can show a commit and miss an earlier one. But whatever a
+   * commit overwrote had committed before it drew its id, so a second statement shows all of that
+   * for each id up to one that the first has seen.
+   */
   @Override
   public List<String> take(Connection connection) throws SQLException {
-    List<Entry> entries = entries(connection);
+    atTheGate(connection, "close_gate");
+    long newest =
+        Sql.list(connection, row -> row.getLong(1), "SELECT max(id) FROM " + name()).get(0);
+    List<Entry> entries = entries(connection).stream().filter(entry -> entry.id <= newest).toList();
     // A range or a list of ids could make the server wait for rows that are not committed yet.
     try (PreparedStatement delete =
         connection.prepareStatement("DELETE FROM " + name() + " WHERE id = ?")) {
@@ -49,12 +58,17 @@ record InsertedJournal(JournalTables tables) implements Journal {
     return entries(connection).stream().map(Entry::body).toList();
   }
 
-  /** One statement reads them all, so that they come from one snapshot. */
   private List<Entry> entries(Connection connection) throws SQLException {
     return Sql.list(
         connection,
         row -> new Entry(row.getLong(1), row.getString(2)),
         "SELECT id, body FROM " + name() + " ORDER BY id");
+  }
+
+  private void atTheGate(Connection connection, String key) throws SQLException {
+    if (hasGate) {
+      Sql.execute(connection, tables.spelled(key));
+    }
   }
 
   private String name() {

@@ -3,6 +3,7 @@ package io.ledgerwatch.jdbc;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.sql.Connections;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,7 @@ final class JdbcCluster implements AutoCloseable {
 
   private final List<JdbcServer> servers;
   private final JournalTables tables;
-  private final Journal journal;
+  private final Access access;
   private final JournalOptions options;
   private final Pool searches = new Pool("find-writer", 1, JdbcServer.SLOW);
   private @Nullable CompletableFuture<JdbcServer> search;
@@ -33,17 +35,26 @@ final class JdbcCluster implements AutoCloseable {
 
   JdbcCluster(StoreSettings settings, Access access) {
     tables = access.tables();
-    journal = access.journal();
+    this.access = access;
     options = JournalOptions.of(access.options());
+    List<Connections.Opener> openers = settings.endpoints().stream().map(access.openers()).toList();
     servers =
-        settings.endpoints().stream()
-            .map(
-                endpoint ->
-                    new JdbcServer(
-                        endpoint, tables.dialect(), options, access.openers().apply(endpoint)))
-            .toList();
+        options.gateways()
+            ? List.of(
+                new JdbcServer(
+                    String.join(", ", settings.endpoints()),
+                    tables.dialect(),
+                    options,
+                    new Gateways(openers)))
+            : IntStream.range(0, openers.size())
+                .mapToObj(
+                    i ->
+                        new JdbcServer(
+                            settings.endpoints().get(i), tables.dialect(), options, openers.get(i)))
+                .toList();
   }
 
+  /** One for each copy. All gateways together are one. */
   List<JdbcServer> servers() {
     return servers;
   }
@@ -53,7 +64,11 @@ final class JdbcCluster implements AutoCloseable {
   }
 
   Journal journal() {
-    return journal;
+    return access.journal();
+  }
+
+  Access access() {
+    return access;
   }
 
   JournalOptions options() {
@@ -93,11 +108,10 @@ final class JdbcCluster implements AutoCloseable {
                             .computeIfAbsent(known, any -> new ArrayList<>())
                             .add(servers.get(index))));
     if (byTerm.isEmpty()) {
-      // An endpoint may lead to another server by now, which only a new connection can show.
       Pool.askEach(
           servers.stream().filter(server -> !silent.containsKey(server.endpoint())).toList(),
           server -> {
-            server.reads().giveBack(server.reads().take(), false);
+            server.reads().lookAgain();
             return true;
           });
       throw new StoreException(
@@ -143,7 +157,7 @@ final class JdbcCluster implements AutoCloseable {
                   Collectors.joining(
                       " and ",
                       "",
-                      " take writes, and only one endpoint may; make replicas read-only, or list only one gateway")));
+                      " take writes, and only one endpoint may; make replicas read-only, so that the dialect's query writable shows that, or set store.options.gateways = true if they all serve the same rows")));
     }
     return writable.get(0);
   }

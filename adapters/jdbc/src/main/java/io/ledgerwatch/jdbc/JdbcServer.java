@@ -1,16 +1,12 @@
 package io.ledgerwatch.jdbc;
 
-import io.ledgerwatch.api.MemberInfo;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
-import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
-import java.sql.SQLFeatureNotSupportedException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +32,11 @@ final class JdbcServer implements AutoCloseable {
   JdbcServer(
       String endpoint, DialectFile dialect, JournalOptions options, Connections.Opener opener) {
     this.endpoint = endpoint;
-    this.dialect = dialect;
+    // One gateway's name and life say nothing of the store behind them all.
+    this.dialect = options.gateways() ? dialect.with("identity", "").with("life", "") : dialect;
     this.opener = opener;
     balances = options.balanced().contains(endpoint);
-    reads = connections(Connection.TRANSACTION_READ_COMMITTED, "session");
+    reads = connections(Connection.TRANSACTION_READ_COMMITTED, "session", "read_session");
     bookkeeping = forWriting(Connection.TRANSACTION_READ_COMMITTED);
     transfers = forWriting(options.isolation());
   }
@@ -51,6 +48,11 @@ final class JdbcServer implements AutoCloseable {
   /** Whether the plan says that each connection may reach another reader. */
   boolean balances() {
     return balances;
+  }
+
+  /** Whether a read may show less than an earlier one, with no restart between. */
+  boolean mayGoBack() {
+    return balances || dialect.isSet("stale_reads");
   }
 
   Connections reads() {
@@ -67,36 +69,42 @@ final class JdbcServer implements AutoCloseable {
     return transfers;
   }
 
-  /** Does the work in one transaction, and commits that. */
+  /** Does work that only reads in one transaction, and ends that. */
   <T extends @Nullable Object> T call(Duration silence, Connections.Work<T> work) {
-    Connection connection = reads.take();
+    return inTransaction(reads, silence, work);
+  }
+
+  /** Like {@link #call}, with no result. */
+  void run(Duration silence, Step step) {
+    call(silence, step.asWork());
+  }
+
+  /** Does work that writes in one transaction, and commits that. */
+  void write(Duration silence, Step step) {
+    inTransaction(bookkeeping, silence, step.asWork());
+  }
+
+  private <T extends @Nullable Object> T inTransaction(
+      Connections connections, Duration silence, Connections.Work<T> work) {
+    Connection connection = connections.take();
     boolean sound = false;
     try {
       limit(connection, silence);
       connection.setAutoCommit(false);
       T result = work.on(connection);
       connection.commit();
+      limit(connection, USUAL);
       sound = true;
       return result;
     } catch (SQLException e) {
-      StoreException failure = reads.failed(e);
+      StoreException failure = connections.failed(e);
       throw dialect.lists("missing_table", e)
           ? new StoreException(
               StoreException.Kind.NO_TABLES, String.valueOf(failure.getMessage()), e)
           : failure;
     } finally {
-      reads.giveBack(connection, sound || rollBack(connection));
+      connections.giveBack(connection, sound || rollBack(connection));
     }
-  }
-
-  /** Like {@link #call}, with no result. */
-  void run(Duration silence, Step step) {
-    call(
-        silence,
-        connection -> {
-          step.on(connection);
-          return true;
-        });
   }
 
   /**
@@ -113,17 +121,25 @@ final class JdbcServer implements AutoCloseable {
     }
   }
 
-  /** Limits how long the server may be silent, if the driver has that optional part of JDBC. */
   static void limit(Connection connection, Duration silence) throws SQLException {
-    try {
-      connection.setNetworkTimeout(Runnable::run, (int) silence.toMillis());
-    } catch (SQLFeatureNotSupportedException e) {
-      // A call then waits until the server answers, or until the driver's own limit is reached.
-    }
+    Sql.limit(connection, (int) silence.toMillis());
+  }
+
+  /** Frees the room of deleted rows. Such statements as {@code VACUUM} take no transaction. */
+  void tidy(JournalTables tables) {
+    bookkeeping.call(
+        connection -> {
+          connection.setAutoCommit(true);
+          for (String statement : tables.statements("tidy")) {
+            Sql.execute(connection, statement);
+          }
+          return true;
+        });
   }
 
   boolean isWritable(Connection connection) throws SQLException {
-    return !balances && ask(connection, "writable").matches("(?i)1|t|true");
+    return !balances
+        && (dialect.text("writable").isEmpty() || DialectFile.isYes(ask(connection, "writable")));
   }
 
   /** The server's term as the writer, which is 0 in a dialect with no terms. Empty for a reader. */
@@ -148,20 +164,6 @@ final class JdbcServer implements AutoCloseable {
     }
   }
 
-  MemberInfo info() {
-    return call(
-        QUICK,
-        connection -> {
-          DatabaseMetaData about = connection.getMetaData();
-          return new MemberInfo(
-              endpoint,
-              "",
-              balances ? "the readers behind " + endpoint : ask(connection, "identity"),
-              about.getDatabaseProductName() + " " + about.getDatabaseProductVersion(),
-              Map.of());
-        });
-  }
-
   @Override
   public void close() {
     List.of(reads, bookkeeping, transfers).forEach(Connections::close);
@@ -184,7 +186,7 @@ final class JdbcServer implements AutoCloseable {
       for (String key : sessionKeys) {
         execute(connection, key);
       }
-      ask(connection, "identity"); // The pool asks this next, and could not name the key.
+
       return connection;
     } catch (SQLException e) {
       Connections.discard(connection);
@@ -210,5 +212,12 @@ final class JdbcServer implements AutoCloseable {
   /** Work with no result. */
   interface Step {
     void on(Connection connection) throws SQLException;
+
+    default Connections.Work<Boolean> asWork() {
+      return connection -> {
+        on(connection);
+        return true;
+      };
+    }
   }
 }

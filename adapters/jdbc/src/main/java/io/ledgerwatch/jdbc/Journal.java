@@ -10,6 +10,12 @@ import java.util.function.LongPredicate;
  * transaction, under an id that is drawn while it holds the lock of every row that it wrote. So if
  * one transaction overwrote another, or began after the other was acknowledged, it has the higher
  * id, and whoever sees it also sees the other. The ids may have gaps of any size.
+ *
+ * <p>A commit can slip in between a heartbeat's reading and its commit. Its position is then after
+ * that heartbeat, though the store's log has it before. A member has the journal, which tells that,
+ * but a follower does not. So if there are followers, each commit takes a shared lock, the
+ * <i>gate</i>, and a heartbeat takes it alone before it reads. Transfers then wait for each
+ * heartbeat's commit, which is why there is no gate otherwise. See journal/history-from-rows.md.
  */
 public interface Journal {
   /** Lists the open transaction's writes, unless the database does. It is its last statement. */

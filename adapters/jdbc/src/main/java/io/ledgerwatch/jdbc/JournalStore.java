@@ -13,7 +13,6 @@ import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.kit.Pool;
-import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlSnapshot;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -58,7 +57,7 @@ public final class JournalStore extends ForwardingStore implements Pins {
     super(rows);
     this.cluster = cluster;
     cuts = cluster.tables().cuts();
-    heartbeats = new JournalWriter(cluster, Style.CONDITIONAL);
+    heartbeats = new JournalWriter(cluster, Style.CONDITIONAL, List.of());
     for (String name : rows.copies()) {
       copies.put(
           name,
@@ -89,7 +88,15 @@ public final class JournalStore extends ForwardingStore implements Pins {
                 .formatted(name, copy(name).server.endpoint()));
       }
     }
-    if (copies.size() == 1) {
+    if (cluster.tables().dialect().isSet("untried")) {
+      notes.add(
+          "The dialect was written from the database's manual, and its authors have never run it.");
+    }
+    if (cluster.options().gateways()) {
+      notes.add(
+          "The copy primary is the whole store, as its gateways showed it: %s. The replicas behind them were not checked one by one, nor were they counted."
+              .formatted(cluster.servers().get(0).endpoint()));
+    } else if (copies.size() == 1) {
       notes.add("The plan has one endpoint, so no replica behind it was checked by itself.");
     }
     return notes;
@@ -155,10 +162,10 @@ public final class JournalStore extends ForwardingStore implements Pins {
   public CompletableFuture<Double> pin(String name, long version, Duration lease) {
     return trims.call(
         () -> {
-          cluster.writer().run(JdbcServer.USUAL, connection -> cuts.trim(connection, version));
+          cluster.writer().write(JdbcServer.USUAL, connection -> cuts.trim(connection, version));
           if (System.nanoTime() - tidiedAt > BETWEEN_TIDYINGS.toNanos()) {
             tidiedAt = System.nanoTime();
-            cluster.writer().bookkeeping().call(this::tidy);
+            cluster.writer().tidy(cluster.tables());
           }
           return 0.0;
         });
@@ -178,21 +185,12 @@ public final class JournalStore extends ForwardingStore implements Pins {
     cluster.close();
   }
 
-  /** Such statements as {@code VACUUM} cannot be part of a transaction. */
-  private boolean tidy(Connection connection) throws SQLException {
-    connection.setAutoCommit(true);
-    for (String statement : cluster.tables().statements("tidy")) {
-      Sql.execute(connection, statement);
-    }
-    return true;
-  }
-
   /** The journal is replicated like any table, so no failover or restart replaces a history. */
   private CopyState stateOf(JdbcServer server, Connection connection) throws SQLException {
     String life = server.balances() ? "" : server.ask(connection, "life");
     String tail = life.isEmpty() ? "" : life + " " + server.term(connection).orElse(-1);
     return new CopyState(
-            life, tail, JournalTables.JOURNAL, cuts.extent(connection).start(), server.balances())
+            life, tail, JournalTables.JOURNAL, cuts.extent(connection).start(), server.mayGoBack())
         .begunAt(0);
   }
 

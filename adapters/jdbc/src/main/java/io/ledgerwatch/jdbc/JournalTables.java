@@ -3,16 +3,22 @@ package io.ledgerwatch.jdbc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.sql.Dialect;
+import io.ledgerwatch.sql.IngredientSql;
 import io.ledgerwatch.sql.LedgerNames;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlChecks;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The names and definitions of a run's tables in one dialect. */
 public final class JournalTables implements Dialect {
@@ -25,8 +31,9 @@ public final class JournalTables implements Dialect {
   /** The tables that each claim makes anew. */
   static final List<String> DATA = List.of("account", "receipt", "marker", JOURNAL, CUT);
 
+  private static final int LONGEST_LIST = 1_000;
   private static final Pattern BLANK =
-      Pattern.compile("\\{(prefix|" + String.join("|", DATA) + ")}");
+      Pattern.compile("\\{(prefix|" + OWNER + "|" + String.join("|", DATA) + ")}");
 
   private final DialectFile dialect;
   private final String prefix;
@@ -51,6 +58,10 @@ public final class JournalTables implements Dialect {
     return new JournalTables(dialect, prefix, table -> pattern.replace("{table}", table));
   }
 
+  JournalTables in(DialectFile other) {
+    return new JournalTables(other, prefix, names);
+  }
+
   DialectFile dialect() {
     return dialect;
   }
@@ -66,6 +77,20 @@ public final class JournalTables implements Dialect {
   @Override
   public String name(SqlTable table) {
     return name(table.label());
+  }
+
+  /** What stands for the blanks of an ingredient. */
+  public IngredientSql blanks() {
+    return new IngredientSql(
+        Map.of(
+            "schema",
+            prefix,
+            "account",
+            name(SqlTable.ACCOUNT),
+            "receipt",
+            name(SqlTable.RECEIPT),
+            "marker",
+            name(SqlTable.MARKER)));
   }
 
   Cuts cuts() {
@@ -104,8 +129,9 @@ public final class JournalTables implements Dialect {
           case CUT -> "id %s, previous_id %1$s, body %s".formatted(number, longText);
           default -> "id %s, body %s NOT NULL".formatted(number, dialect.text("text_type"));
         };
-    return "CREATE TABLE %s (%s, PRIMARY KEY (id)) %s"
-        .formatted(name(table), columns, dialect.text("table_options"));
+    return "CREATE TABLE %s (%s, %s) %s"
+        .formatted(
+            name(table), columns, dialect.text("primary_key"), dialect.text("table_options"));
   }
 
   /** A value as a statement's parameter. */
@@ -117,6 +143,25 @@ public final class JournalTables implements Dialect {
   @Override
   public LedgerNames columns() {
     return LedgerNames.PLAIN;
+  }
+
+  @Override
+  public String limit(int rows) {
+    return dialect.text("limit").replace("{rows}", Integer.toString(rows));
+  }
+
+  /** Some databases take no more than 1,000 values in one list. */
+  @Override
+  public PreparedStatement byIds(Connection connection, String select, long[] ids)
+      throws SQLException {
+    StringJoiner lists = new StringJoiner(") OR id IN (", select + " IN (", ")");
+    for (int from = 0; from < ids.length; from += LONGEST_LIST) {
+      lists.add(
+          Arrays.stream(ids, from, Math.min(ids.length, from + LONGEST_LIST))
+              .mapToObj(Long::toString)
+              .collect(Collectors.joining(",")));
+    }
+    return connection.prepareStatement(lists.toString());
   }
 
   /** All names are Ledgerwatch's own, and need no quotes. */

@@ -1,9 +1,12 @@
 package io.ledgerwatch.jdbc;
 
 import io.ledgerwatch.api.AdapterVariant;
+import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.api.Electing;
+import io.ledgerwatch.api.IngredientSupport;
 import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.api.MemberInfo;
+import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Options;
@@ -94,6 +97,30 @@ public abstract class JournalVariant extends JournalAdapter implements AdapterVa
   @Override
   public Optional<Electing> electing(StoreSettings settings) {
     return settings.owned() ? usual.electing(settings) : Optional.empty();
+  }
+
+  @Override
+  public Optional<IngredientSupport> ingredients() {
+    return usual.ingredients();
+  }
+
+  @Override
+  public Store openFollower(StoreSettings settings) {
+    return usual.openFollower(settings);
+  }
+
+  @Override
+  public boolean takesChecks() {
+    return true;
+  }
+
+  @Override
+  public void prepareCheck(StoreSettings settings, CheckQuery query) {
+    try (JdbcCluster cluster = cluster(settings)) {
+      cluster
+          .writer()
+          .call(JdbcServer.SLOW, on -> cluster.access().snapshots().checks().require(on, query));
+    }
   }
 
   @Override

@@ -1,12 +1,16 @@
 package io.ledgerwatch.jdbc;
 
 import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.Ingredient;
+import io.ledgerwatch.api.IngredientSupport.Count;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.api.kit.SpelledTransfer;
+import io.ledgerwatch.api.kit.Spellings;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
@@ -18,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +38,8 @@ final class JournalWriter implements AutoCloseable {
   private final JdbcCluster cluster;
 
   private final RowWrites writes;
+  private final Spellings spellings;
+  private final boolean spells;
   private final Pool transfers;
 
   /** Heartbeats and fences never wait for a thread behind transfers. */
@@ -40,7 +47,9 @@ final class JournalWriter implements AutoCloseable {
 
   private final Pool fills = new Pool("fill", 4, JdbcServer.SLOW);
 
-  JournalWriter(JdbcCluster cluster, Style style) {
+  JournalWriter(JdbcCluster cluster, Style style, List<Ingredient> ingredients) {
+    spellings = new Spellings(ingredients);
+    spells = ingredients.stream().anyMatch(one -> one.kind() == Ingredient.Kind.SPELLING);
     this.cluster = cluster;
 
     writes = new RowWrites(cluster.tables(), style);
@@ -64,12 +73,20 @@ final class JournalWriter implements AutoCloseable {
             KeyRange part = new KeyRange(from, Math.min(range.to(), from + FILL_ROWS));
             JdbcServer.Step insert = connection -> insertMissing(connection, part, value);
             try {
-              cluster.writer().run(JdbcServer.SLOW, insert);
+              cluster.writer().write(JdbcServer.SLOW, insert);
             } catch (StoreException anotherNodeWasFirst) {
-              cluster.writer().run(JdbcServer.SLOW, insert);
+              cluster.writer().write(JdbcServer.SLOW, insert);
             }
           }
         });
+  }
+
+  boolean spells() {
+    return spells;
+  }
+
+  Map<String, Count> spellingCounts() {
+    return spellings.counts();
   }
 
   @Override
@@ -90,14 +107,37 @@ final class JournalWriter implements AutoCloseable {
     return (movesMoney ? transfers : bookkeeping)
         .run(
             () -> {
-              JdbcServer server = cluster.writer();
-              answers.sentTo(transaction, cluster.servers().indexOf(server));
-              send(
-                  movesMoney ? server.transfers() : server.bookkeeping(),
-                  connection -> write(connection, batch, order),
-                  status -> answers.set(transaction, status, 0));
-              answers.heard(transaction, System.nanoTime());
+              try {
+                send(batch, transaction, order, movesMoney, answers);
+              } catch (StoreException e) {
+                answers.noteError(String.valueOf(e.getMessage()));
+              }
             });
+  }
+
+  private void send(
+      Transactions batch,
+      int transaction,
+      List<Integer> order,
+      boolean movesMoney,
+      Commits answers) {
+    JdbcServer server = cluster.writer();
+    if (!cluster.options().gateways()) {
+      answers.sentTo(transaction, cluster.servers().indexOf(server));
+    }
+    Connections connections = movesMoney ? server.transfers() : server.bookkeeping();
+    Consumer<Commits.Status> answer = status -> answers.set(transaction, status, 0);
+    Optional<SpelledTransfer> spelled = spellings.transferOf(batch, transaction);
+    if (spelled.isEmpty()) {
+      send(connections, connection -> write(connection, batch, order), answer);
+    } else {
+      spellings.useNext(
+          way -> {
+            send(connections, connection -> write(connection, way, spelled.get()), answer);
+            return answers.status(transaction).isCommitted() ? Count.WORKED : Count.failure("");
+          });
+    }
+    answers.heard(transaction, System.nanoTime());
   }
 
   /**
@@ -115,7 +155,7 @@ final class JournalWriter implements AutoCloseable {
       connection.setAutoCommit(false);
       if (statements.on(connection)) {
         answer.accept(Commits.Status.UNKNOWN);
-        answer.accept(commitOn(connection));
+        commitOn(connection, answer);
         committed = true;
       }
     } catch (SQLException e) {
@@ -128,24 +168,57 @@ final class JournalWriter implements AutoCloseable {
   }
 
   /** A warning may say that the standbys have not confirmed the commit, so it is then unknown. */
-  private Commits.Status commitOn(Connection connection) throws SQLException {
+  private void commitOn(Connection connection, Consumer<Commits.Status> answer)
+      throws SQLException {
     connection.clearWarnings();
     try {
       connection.commit();
     } catch (SQLException e) {
       if (cluster.tables().dialect().lists("refused_at_commit", e)) {
         connection.rollback();
-        return Commits.Status.REFUSED;
+        answer.accept(Commits.Status.REFUSED);
       }
       throw e;
     }
-    return connection.getWarnings() == null ? Commits.Status.COMMITTED : Commits.Status.UNKNOWN;
+    if (connection.getWarnings() == null) {
+      answer.accept(Commits.Status.COMMITTED);
+    }
+  }
+
+  /** The spelling takes its own locks, so each old balance is worked out from the new one. */
+  private boolean write(Connection connection, Ingredient spelling, SpelledTransfer transfer)
+      throws SQLException {
+    for (String statement : cluster.access().blanks().transfer(spelling, transfer.legs())) {
+      Sql.execute(connection, statement);
+    }
+    List<Optional<RowImages>> rows = new ArrayList<>();
+    for (Map.Entry<Long, Long> leg : transfer.legs().entrySet()) {
+      rows.add(writes.added(connection, SqlTable.ACCOUNT.key(leg.getKey()), leg.getValue()));
+    }
+    String old = transfer.oldReceipt();
+    rows.add(
+        writes.write(
+            connection,
+            SqlTable.RECEIPT.key(transfer.slot()),
+            old == null ? null : SqlTable.value(old),
+            SqlTable.value(transfer.receipt())));
+    if (rows.stream().anyMatch(Optional::isEmpty)) {
+      return false;
+    }
+    cluster.journal().append(connection, rows.stream().flatMap(Optional::stream).toList());
+    return true;
   }
 
   private boolean write(Connection connection, Transactions batch, List<Integer> order)
       throws SQLException {
     List<RowImages> rows = new ArrayList<>();
     for (int write : order) {
+      if (batch.isRead(write)) {
+        if (!writes.holds(connection, batch.keys().get(write), batch.expected().get(write))) {
+          return false;
+        }
+        continue;
+      }
       Optional<RowImages> row =
           writes.write(
               connection,

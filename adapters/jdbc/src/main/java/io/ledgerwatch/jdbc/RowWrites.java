@@ -8,6 +8,7 @@ import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,14 @@ record RowWrites(JournalTables tables, Style style) {
     return replace(connection, key, expected, value)
         ? Optional.of(asStored(connection, key, expected, value))
         : Optional.empty();
+  }
+
+  /** Reads a row as an application would, with no lock of its own. */
+  boolean holds(Connection connection, long key, byte @Nullable [] expected) throws SQLException {
+    SqlTable table = SqlTable.of(key);
+    String query = "SELECT " + table.column() + " FROM " + tables.name(table) + " WHERE id = ?";
+    return Arrays.equals(
+        expected, Sql.text(connection, query, Keys.index(key)).map(table::read).orElse(null));
   }
 
   /**
@@ -79,7 +88,13 @@ record RowWrites(JournalTables tables, Style style) {
     if (Sql.update(connection, update, difference, Keys.index(key), difference) != 1) {
       return Optional.empty();
     }
+    return added(connection, key, difference);
+  }
+
+  /** For an account that the transaction has just changed. Empty if it is now overdrawn. */
+  Optional<RowImages> added(Connection connection, long key, long difference) throws SQLException {
     return balance(connection, plainRead(), key)
+        .filter(after -> after >= 0 || difference >= 0)
         .map(after -> images(key, Math.subtractExact(after, difference), after));
   }
 

@@ -50,6 +50,9 @@ public final class SqlAdapter extends JournalAdapter {
             "driver",
             "isolation",
             "in_flight",
+            "gateways",
+            "atomic",
+            JournalOptions.FOLLOWED,
             JournalOptions.BALANCED);
     for (String name : List.of("tls", "ca_file", "cert_file", "key_file")) {
       if (options.text(name).isPresent()) {

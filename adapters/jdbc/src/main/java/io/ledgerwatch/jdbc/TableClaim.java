@@ -7,6 +7,7 @@ import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -32,8 +33,10 @@ final class TableClaim {
     writer = Retry.until(PATIENCE, "cannot use the database", cluster::writer);
   }
 
-  void take() {
-    DialectTrial.askQueries(cluster);
+  /**
+   * It adds the faults of the dialect to those known, and holds the tables only if there is none.
+   */
+  void take(Set<String> faults) {
     if (exists(JournalTables.OWNER)) {
       requireQuiet();
     } else {
@@ -43,25 +46,30 @@ final class TableClaim {
     hold(holder);
     try {
       dropData();
-      JournalTables.DATA.forEach(table -> execute(tables.create(table)));
-      new DialectTrial(writer, tables).run();
-      writer.run(
-          JdbcServer.SLOW,
-          connection -> {
-            tables.cuts().begin(connection);
-            Sql.update(
-                connection, "UPDATE " + owner + " SET body = ? WHERE id = 0", holder + " ready");
-          });
-      cluster.servers().forEach(server -> awaitOn(server, holder + " ready"));
-    } catch (RuntimeException e) {
-      try {
-        dropAll();
-      } catch (RuntimeException later) {
-        e.addSuppressed(later);
-        release();
+      faults.addAll(new DialectTrial(writer, tables, cluster.journal()).run());
+      if (faults.isEmpty()) {
+        open(holder + " ready");
+        return;
       }
+    } catch (RuntimeException e) {
+      faults.add(String.valueOf(e.getMessage()));
+    }
+    try {
+      dropAll();
+    } catch (RuntimeException e) {
+      release();
       throw e;
     }
+  }
+
+  private void open(String holder) {
+    writer.write(
+        JdbcServer.SLOW,
+        connection -> {
+          tables.cuts().begin(connection);
+          Sql.update(connection, "UPDATE " + owner + " SET body = ? WHERE id = 0", holder);
+        });
+    cluster.servers().forEach(server -> awaitOn(server, holder));
   }
 
   void release() {
@@ -100,7 +108,7 @@ final class TableClaim {
 
   private void hold(String holder) {
     try {
-      writer.call(
+      writer.write(
           JdbcServer.SLOW,
           connection ->
               Sql.update(connection, "INSERT INTO " + owner + " (id, body) VALUES (0, ?)", holder));
@@ -209,7 +217,7 @@ final class TableClaim {
 
   private void execute(String statement) {
     try {
-      writer.run(JdbcServer.SLOW, connection -> Sql.execute(connection, statement));
+      writer.write(JdbcServer.SLOW, connection -> Sql.execute(connection, statement));
     } catch (StoreException e) {
       throw new StoreException(e.kind(), statement.strip() + " failed on " + e.getMessage(), e);
     }

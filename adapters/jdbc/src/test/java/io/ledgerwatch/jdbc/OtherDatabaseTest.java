@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.MemberInfo;
+import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
@@ -23,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,8 +39,6 @@ class OtherDatabaseTest {
       new StoreAdapter.Needs(3, 1, Duration.ZERO, Duration.ZERO);
   private static final String DIALECT =
       """
-      identity = VALUES ('server')
-      writable = VALUES (1)
       long_text_type = LONGVARCHAR
       missing_table = 42501, 3F000
       table = {prefix}.{table}
@@ -67,12 +69,7 @@ class OtherDatabaseTest {
     try (Store store = adapter.open(settings)) {
       store.fill(new KeyRange(0, 3), "100".getBytes(UTF_8)).join();
       store.fill(new KeyRange(0, 3), "100".getBytes(UTF_8)).join();
-      Transactions heartbeat = new Transactions(1);
-      heartbeat.keys().add(Keys.of(Keys.MARKERS, 0));
-      heartbeat.stamps().add(0);
-      heartbeat.expected().add(null);
-      heartbeat.values().add("1".getBytes(UTF_8));
-      heartbeat.end();
+      Transactions heartbeat = insert(Keys.of(Keys.MARKERS, 0), "1");
       assertThat(store.commit(heartbeat).join().status(0)).isEqualTo(Commits.Status.COMMITTED);
       assertThat(store.newest("primary").join()).isEqualTo(2);
     }
@@ -100,11 +97,91 @@ class OtherDatabaseTest {
   }
 
   @Test
-  void anIdentityQueryThatTheDatabaseRejectsIsNamedByItsKey() throws Exception {
-    StoreSettings settings = settings("identity = SELECT 'server'");
-    try (JdbcCluster cluster = adapter.cluster(settings)) {
-      assertThatThrownBy(cluster::writable).hasMessageContaining("the dialect's key identity");
+  void oneRefusalNamesEveryFaultOfADialectAndLeavesNoTable() throws Exception {
+    StoreSettings settings =
+        settings(
+            """
+      identity = SELECT 'server'
+      session = SET NOTHING
+      missing_table = 42S02
+      lock_account = SELECT nonsense FROM {account} WHERE id = ?
+      limit = TOP {rows}
+      begin_snapshot = SET TRANSACTION ISOLATION LEVEL READ COMMITTED
+      """);
+    assertThatThrownBy(() -> adapter.claim(settings, NEEDS))
+        .hasMessageContainingAll(
+            "key identity",
+            "key session",
+            "key missing_table",
+            "key lock_account",
+            "key limit",
+            "begin_snapshot");
+    assertThat(schema()).isEmpty();
+  }
+
+  @Test
+  void aSparseTableIsPagedAndComparedInStandardSql() throws IOException {
+    StoreSettings settings = settings("");
+    adapter.claim(settings, NEEDS);
+    try (Store store = adapter.open(settings)) {
+      store.fill(new KeyRange(100_000, 102_500), "100".getBytes(UTF_8)).join();
+      try (Snapshots.Snapshot snapshot = store.snapshots().orElseThrow().open("primary").join()) {
+        AtomicInteger rows = new AtomicInteger();
+        snapshot.scan(KeyRange.ALL, page -> rows.addAndGet(page.size())).join();
+        assertThat(rows).hasValue(2_500);
+        assertThat(
+                snapshot
+                    .read(LongStream.range(100_000, 102_500).toArray())
+                    .join()
+                    .values()
+                    .get(2_499))
+            .asString()
+            .isEqualTo("100");
+        assertThat(snapshot.comparePaths().join()).isEmpty();
+      }
     }
+  }
+
+  @Test
+  void gatewaysAreOneCopyThatOutlivesADeadOne() throws IOException {
+    StoreSettings settings =
+        settings("driver.ifexists = true")
+            .withOptions(Map.of("gateways", "true"))
+            .at(List.of("dead:1", ENDPOINT));
+    adapter.claim(settings, NEEDS);
+    try (Store store = adapter.open(settings)) {
+      store.fill(new KeyRange(0, 3), "100".getBytes(UTF_8)).join();
+      assertThat(store.copies()).containsExactly("primary");
+      assertThat(store.newest("primary").join()).isEqualTo(1);
+      assertThat(store.blindSpots())
+          .anyMatch(note -> note.contains("The replicas behind them were not checked"));
+    }
+    assertThat(adapter.members(settings))
+        .extracting(MemberInfo::identity)
+        .containsExactly("a gateway at " + ENDPOINT);
+  }
+
+  @Test
+  void aWriteThatTheDatabaseRejectsIsRefusedWithItsReason() throws Exception {
+    StoreSettings settings = settings("");
+    adapter.claim(settings, NEEDS);
+    Sql.execute(
+        administrator, "ALTER TABLE bank.account ADD CONSTRAINT small CHECK (balance < 10)");
+    try (Store store = adapter.open(settings)) {
+      Commits answers = store.commit(insert(0, "11")).join();
+      assertThat(answers.status(0)).isEqualTo(Commits.Status.REFUSED);
+      assertThat(answers.errors()).singleElement().asString().contains("check constraint", "SMALL");
+    }
+  }
+
+  private static Transactions insert(long key, String value) {
+    Transactions batch = new Transactions(1);
+    batch.keys().add(key);
+    batch.stamps().add(0);
+    batch.expected().add(null);
+    batch.values().add(value.getBytes(UTF_8));
+    batch.end();
+    return batch;
   }
 
   private void claimTwiceAndRemove() throws IOException {

@@ -1,5 +1,6 @@
 package io.ledgerwatch.jdbc;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ledgerwatch.api.StoreAdapter;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SqlAdapterTest {
   @TempDir Path dir;
@@ -22,7 +24,7 @@ class SqlAdapterTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "dialect          | oracle                     | one of: standard, postgresql",
+        "dialect          | db2                        | one of: standard, postgresql",
         "dialect          | standard                   | store.options.url must be a JDBC URL",
         "url              | jdbc:postgresql://db/bank  | with {endpoint} in place of",
         "url              | jdbc:other://{endpoint}    | name another driver's jar",
@@ -39,14 +41,22 @@ class SqlAdapterTest {
       delimiter = '|',
       value = {
         "snapshot = BEGIN | the key snapshot is unknown; there are: begin_snapshot",
-        "extends = oracle | extends must be one of",
-        "writable =       | the key writable may not be empty",
+        "extends = db2    | extends must be one of",
+        "limit =          | the key limit may not be empty",
         "url = C:\\users   | store.options.dialect: write each backslash twice",
         "table = {table}  | must hold both {prefix} and {table}",
       })
   void aBadDialectFileIsRefusedByItsKey(String line, String refusal) throws IOException {
     String file = Files.writeString(dir.resolve("own.properties"), line).toString();
     assertThatThrownBy(() -> validate("bank/", "dialect", file)).hasMessageContaining(refusal);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cockroachdb", "oracle", "sqlserver", "tidb", "yugabytedb"})
+  void aBundledDialectThatWasNeverRunLoadsAndSaysSo(String name) {
+    DialectFile dialect = DialectFile.bundled(name);
+    assertThat(dialect.isSet("untried")).isTrue();
+    assertThat(dialect.text("url")).contains("{endpoint}");
   }
 
   @Test

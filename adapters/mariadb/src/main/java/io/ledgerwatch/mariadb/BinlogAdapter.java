@@ -178,6 +178,9 @@ abstract class BinlogAdapter implements StoreAdapter {
     for (MariaServer server : servers) {
       NodeSettings node = nodes.get(servers.indexOf(server));
       warnings.addAll(node.check(needs));
+      BinlogRetention retention = new BinlogRetention(node.endpoint(), node.variables());
+      warnings.addAll(
+          refusing(() -> server.once(DDL_LIMIT, on -> retention.require(needs.history(), on))));
       refusing(
           JournalVariant.ADVICE,
           () ->

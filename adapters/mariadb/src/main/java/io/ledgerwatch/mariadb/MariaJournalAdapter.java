@@ -5,6 +5,7 @@ import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.jdbc.Access;
 import io.ledgerwatch.jdbc.DialectFile;
 import io.ledgerwatch.jdbc.JournalVariant;
+import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaOptions;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.Product;
@@ -41,10 +42,13 @@ public abstract class MariaJournalAdapter extends JournalVariant {
       throw new IllegalArgumentException(
           "store.options.journal needs a cluster with one writer; set store.options.replication = \"semi-sync\" or \"async\"");
     }
+    Database database = Database.of(product, settings);
     return Access.of(
-        DialectFile.bundled(product.kind()),
-        settings.prefix(),
-        options.all(),
-        endpoint -> MariaServer.all(product, settings.at(List.of(endpoint))).get(0)::dialPlainly);
+            DialectFile.bundled(product.kind()),
+            settings.prefix(),
+            options.all(),
+            endpoint ->
+                MariaServer.all(product, settings.at(List.of(endpoint))).get(0)::dialPlainly)
+        .readAs(database, MariaIngredients.sql(database, options));
   }
 }

@@ -12,6 +12,7 @@ import io.ledgerwatch.api.kit.Spellings;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaOptions;
 import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.mariadb.server.ReplicationMode;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.IngredientSql;
@@ -200,8 +201,13 @@ final class MariaWriter implements AutoCloseable {
                       marker,
                       outcome,
                       confined);
-          return node.call(
-              marker ? nodes.inCommonOrder(allWrite ? inTurn(attempt) : attempt) : attempt);
+          Count ending =
+              node.call(
+                  marker ? nodes.inCommonOrder(allWrite ? inTurn(attempt) : attempt) : attempt);
+          if (!ending.error().isEmpty()) {
+            answers.noteError(ending.error());
+          }
+          return ending;
         };
     spellings
         .transferOf(batch, transaction)
@@ -344,7 +350,7 @@ final class MariaWriter implements AutoCloseable {
   /** Failing gives the connection up, and a pooler may lead the next one to the source. */
   private void requireWritable(Connection connection) throws SQLException {
     if (hasReplicas
-        && Sql.text(connection, "SELECT 1 FROM dual WHERE " + Statements.WRITABLE).isEmpty()) {
+        && Sql.text(connection, "SELECT 1 FROM dual WHERE " + Product.WRITABLE).isEmpty()) {
       throw new SQLException("it is read-only");
     }
   }

@@ -110,14 +110,6 @@ record NodeSettings(
                   ? "; for a source with replicas, set store.options.replication = \"semi-sync\" or \"async\""
                   : JournalVariant.ADVICE));
     }
-    long kept = Long.parseLong(get("binlog_expire_logs_seconds"));
-    if (kept != 0 && kept < needs.history().toSeconds()) {
-      throw new IllegalArgumentException(
-          endpoint
-              + " needs binlog_expire_logs_seconds of "
-              + needs.history().toSeconds()
-              + " or more");
-    }
     return get("innodb_flush_log_at_trx_commit").equals("1")
         ? List.of()
         : List.of("innodb_flush_log_at_trx_commit is not 1, so a crash may lose commits");

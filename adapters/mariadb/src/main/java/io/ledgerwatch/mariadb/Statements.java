@@ -36,9 +36,6 @@ record Statements(Database database, Style style) {
 
   private static final String ASK = "SELECT ";
 
-  /** From MariaDB 12, the setting is a word. */
-  static final String WRITABLE = "concat(@@read_only) IN ('0', 'OFF')";
-
   /** Rows go in key order, so that transfers on one node never deadlock. */
   List<Step> of(Transactions batch, int transaction) {
     Stream<Step> writes =

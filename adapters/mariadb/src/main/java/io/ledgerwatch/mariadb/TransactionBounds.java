@@ -2,6 +2,7 @@ package io.ledgerwatch.mariadb;
 
 import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
@@ -31,7 +32,7 @@ record TransactionBounds(String begin, List<String> prepare, String commit, List
     return new TransactionBounds(
         "SET autocommit = 0",
         "SET @@autocommit = (SELECT count(*) + if(%s, 1, -1) FROM %s WHERE false FOR UPDATE)"
-            .formatted(Statements.WRITABLE, database.name(SqlTable.MARKER)),
+            .formatted(Product.WRITABLE, database.name(SqlTable.MARKER)),
         List.of("ROLLBACK", "SET autocommit = 1"));
   }
 

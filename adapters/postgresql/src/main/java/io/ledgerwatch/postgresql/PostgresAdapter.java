@@ -17,7 +17,7 @@ import io.ledgerwatch.api.kit.ClientTls;
 import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.api.kit.Pool;
-import io.ledgerwatch.jdbc.Access;
+import io.ledgerwatch.jdbc.EndpointSurvey;
 import io.ledgerwatch.jdbc.JournalOptions;
 import io.ledgerwatch.jdbc.JournalStore;
 import io.ledgerwatch.postgresql.client.Lsn;
@@ -31,6 +31,7 @@ import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.client.TriggerJournal;
 import io.ledgerwatch.postgresql.cluster.LocalPostgres;
 import io.ledgerwatch.postgresql.history.SlotGuard;
+import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,7 +101,11 @@ public final class PostgresAdapter implements StoreAdapter {
     List<MemberInfo> members = new ArrayList<>();
     for (PostgresServer server : PostgresServer.all(settings)) {
       try (server) {
-        members.add(ServerInfo.member(server, settings.owned()));
+        MemberInfo member = ServerInfo.member(server, settings.owned());
+        members.add(
+            server.options().keepsJournal()
+                ? new EndpointSurvey(settings, TriggerJournal.access(settings)).named(member)
+                : member);
       } catch (StoreException ignored) {
         // One that does not answer is left out.
       }
@@ -115,13 +120,22 @@ public final class PostgresAdapter implements StoreAdapter {
     }
   }
 
-  /** A server has no lasting name of its own, but each promotion begins a new timeline. */
+  /**
+   * A server has no lasting name of its own, but each promotion begins a new timeline. Aurora hides
+   * that, and has such a name.
+   */
   @Override
   public Optional<String> leadingServer(StoreSettings settings) {
     try (PostgresServer server = PostgresServer.all(settings).get(0)) {
       return Optional.of(Position.of(server))
           .filter(Position::writable)
-          .map(at -> "timeline " + at.timeline());
+          .map(
+              at ->
+                  at.showsWal()
+                      ? "timeline " + at.timeline()
+                      : server.call(
+                          PostgresServer.QUICK,
+                          on -> Sql.text(on, "SELECT aurora_db_instance_identifier()").orElse("")));
     }
   }
 
@@ -148,20 +162,22 @@ public final class PostgresAdapter implements StoreAdapter {
   }
 
   @Override
+  public StoreSettings withFollowers(StoreSettings settings) {
+    return PostgresOptions.of(settings.options()).keepsJournal()
+        ? JournalOptions.followed(settings)
+        : settings;
+  }
+
+  @Override
   public Store open(StoreSettings settings) {
     PostgresOptions options = PostgresOptions.of(settings.options());
     if (!options.keepsJournal()) {
       return PostgresStore.open(settings, PostgresStore.MEMBER);
     }
-    TriggerJournal journal = new TriggerJournal(SchemaNames.of(options, settings.prefix()));
     return new JournalStore(
         PostgresStore.open(settings, PostgresStore.MEMBER.with(CopyKind.History.NONE)),
         settings,
-        new Access(
-            journal.tables(),
-            journal,
-            options.all(),
-            endpoint -> PostgresServer.all(settings.at(List.of(endpoint))).get(0)::dialPlainly));
+        TriggerJournal.access(settings));
   }
 
   @Override

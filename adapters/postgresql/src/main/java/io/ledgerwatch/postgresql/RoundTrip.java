@@ -145,6 +145,7 @@ final class RoundTrip {
       }
     } catch (SQLException e) {
       failed = true;
+      answers.noteError(String.valueOf(e.getMessage()));
       String state = String.valueOf(e.getSQLState());
       // Any error can come after a commit in the procedure, which has none for a lone transaction.
       boolean alone = ends.length == 1;

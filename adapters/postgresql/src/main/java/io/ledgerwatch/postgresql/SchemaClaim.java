@@ -5,9 +5,11 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Retry;
+import io.ledgerwatch.jdbc.JournalVariant;
 import io.ledgerwatch.postgresql.client.FoundTable;
 import io.ledgerwatch.postgresql.client.Inventory;
 import io.ledgerwatch.postgresql.client.Members;
+import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresSchema;
 import io.ledgerwatch.postgresql.client.PostgresSchema.Mark;
@@ -20,6 +22,7 @@ import io.ledgerwatch.postgresql.client.RunRows;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.postgresql.client.TriggerJournal;
 import io.ledgerwatch.postgresql.history.FileListing;
+import io.ledgerwatch.postgresql.history.PhysicalReplication;
 import io.ledgerwatch.postgresql.history.Slot;
 import io.ledgerwatch.postgresql.history.SlotGuard;
 import io.ledgerwatch.sql.Connections;
@@ -111,6 +114,13 @@ final class SchemaClaim implements AutoCloseable {
     }
     List<String> warnings =
         new ArrayList<>(facts.warnings(options, settings.style(), members.servers().size()));
+    if (!settings.owned() && !options.keepsJournal()) {
+      try {
+        PhysicalReplication.warning(members.primary()).ifPresent(warnings::add);
+      } catch (StoreException away) {
+        // The run waits for it.
+      }
+    }
     if (!settings.owned()
         && !options.keepsJournal()
         && "-1".equals(facts.settings().get("max_slot_wal_keep_size"))) {
@@ -193,6 +203,11 @@ final class SchemaClaim implements AutoCloseable {
 
   /** From release 16, a standby can have logical slots of its own. */
   private Room onStandby(Connection connection) throws SQLException {
+    if (!options.keepsJournal() && !Position.on(connection).showsWal()) {
+      throw new IllegalArgumentException(
+          "an Aurora reader does not say how much of the WAL it has; list only the writer"
+              + JournalVariant.ADVICE);
+    }
     Recipients.requireMeant(connection, layout, options, false);
     return Room.on(connection);
   }
@@ -211,7 +226,7 @@ final class SchemaClaim implements AutoCloseable {
     }
     if (options.keepsJournal()) {
       new TriggerJournal(layout).drop(connection);
-      new TriggerJournal(layout).create(connection);
+      TriggerJournal.of(layout, options).create(connection);
     }
     schema.mark(connection, new Mark(true, needs.accounts()));
     Sql.execute(connection, "COMMIT");

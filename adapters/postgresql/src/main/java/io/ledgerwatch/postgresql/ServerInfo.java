@@ -94,13 +94,14 @@ record ServerInfo(Map<String, String> settings, String release, boolean mayRepli
 
   /** Why this server's WAL cannot be decoded, if it cannot. */
   Optional<String> undecodable() {
+    List<String> needs = new ArrayList<>();
     if (!is("wal_level", "logical")) {
-      return Optional.of("needs wal_level = logical, and a restart after that change");
+      needs.add("needs wal_level = logical, and a restart after that change");
     }
     if (!mayReplicate) {
-      return Optional.of("needs a login with REPLICATION: ALTER ROLE name REPLICATION");
+      needs.add("needs a login with REPLICATION: ALTER ROLE name REPLICATION");
     }
-    return Optional.empty();
+    return Optional.of(String.join("; and it ", needs)).filter(all -> !all.isEmpty());
   }
 
   /** The settings and habits under which PostgreSQL does not promise to keep the money. */

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,11 @@ public final class Connections implements AutoCloseable {
   /** Every process gives this same state, whichever server its question reached. */
   private static final CopyState BALANCER = new CopyState("balancer", "", "", 0);
 
+  /** No failover is undone sooner, and no balancer keeps to one server for longer. */
+  private static final Duration SHORTEST_REIGN = Duration.ofSeconds(5);
+
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
+
   private final String server;
   private final Opener opener;
   private final Deque<Idle> idle = new ArrayDeque<>();
@@ -41,7 +47,9 @@ public final class Connections implements AutoCloseable {
   private @Nullable BalancerWatch balancer;
   private boolean closed;
   private long keptNanos = Long.MAX_VALUE;
-  private LongSupplier nanoTime = () -> 0;
+  private LongSupplier nanoTime = System::nanoTime;
+  private long changedAt;
+  private long lookedAt;
 
   private record Idle(Connection connection, long since) {}
 
@@ -59,18 +67,21 @@ public final class Connections implements AutoCloseable {
    * Opens nothing yet.
    *
    * @param server names it in error messages
-   * @param whoQuery gives text that differs between any two servers
+   * @param whoQuery gives text that differs between any two servers; empty if there is no such
+   *     query
    */
   public Connections(String server, String whoQuery, Opener opener) {
     this.whoQuery = whoQuery;
     this.server = server;
     this.opener = opener;
+    lookedAt = nanoTime.getAsLong();
   }
 
   /** For a server that ends idle sessions: closes those that have gone unused for this long. */
   public synchronized Connections keptFor(Duration unused, LongSupplier clock) {
     keptNanos = unused.toNanos();
     nanoTime = clock;
+    lookedAt = clock.getAsLong();
     return this;
   }
 
@@ -117,6 +128,26 @@ public final class Connections implements AutoCloseable {
     }
     try {
       return kept == null ? open() : kept;
+    } catch (SQLException e) {
+      throw failed(e);
+    }
+  }
+
+  /**
+   * For a caller that has found no writer. A name or a proxy may lead to another server by now,
+   * while the old one still answers as a reader, and only a new connection shows that. It opens one
+   * in place of a kept one, at most twice a second.
+   */
+  public void lookAgain() {
+    synchronized (this) {
+      if (nanoTime.getAsLong() - lookedAt < BETWEEN_LOOKS.toNanos()) {
+        return;
+      }
+      lookedAt = nanoTime.getAsLong();
+    }
+    Optional.ofNullable(poll()).ifPresent(kept -> giveBack(kept, false));
+    try {
+      giveBack(open(), true);
     } catch (SQLException e) {
       throw failed(e);
     }
@@ -172,13 +203,14 @@ public final class Connections implements AutoCloseable {
     Connection connection = opener.open();
     String who;
     try {
-      who = Sql.text(connection, whoQuery).orElse("");
+      who = whoQuery.isEmpty() ? "" : Sql.text(connection, whoQuery).orElse("");
     } catch (SQLException e) {
       discard(connection);
       throw e;
     }
     List<Connection> others = List.of();
     synchronized (this) {
+      noteChange(who);
       if (answerers.note(who) && !answerers.balances()) {
         others = takeIdle();
         current.clear();
@@ -190,6 +222,17 @@ public final class Connections implements AutoCloseable {
     }
     others.forEach(Connections::discard);
     return connection;
+  }
+
+  /** A server that comes back once another has served for some time has failed back. */
+  private synchronized void noteChange(String who) {
+    if (!who.equals(answerers.last())) {
+      long now = nanoTime.getAsLong();
+      if (now - changedAt >= SHORTEST_REIGN.toNanos()) {
+        answerers.forgetEarlier();
+      }
+      changedAt = now;
+    }
   }
 
   private synchronized boolean isToBeReplaced() {

@@ -69,6 +69,11 @@ public interface Dialect {
     return 20_000;
   }
 
+  /** The end of a query that has an {@code ORDER BY}, and is to give only its first rows. */
+  default String limit(int rows) {
+    return "LIMIT " + rows;
+  }
+
   /** Streams the ids and values that a query gives. Two rows differ just if their bytes do. */
   default void eachRow(Connection connection, String select, Consumer<byte[]> rows)
       throws SQLException {

@@ -77,7 +77,7 @@ public record Reads(Dialect dialect) {
     boolean dense = true;
     for (long from = range.from(); from < range.to(); ) {
       long to = dense ? Math.min(range.to(), from + dialect.pageRows()) : range.to();
-      String page = dense ? sql : sql + " ORDER BY 1 LIMIT " + dialect.pageRows();
+      String page = dense ? sql : sql + " ORDER BY 1 " + dialect.limit(dialect.pageRows());
       Rows found = new Rows(0, 0);
       try {
         found = dialect.rows(connection, table, page, Keys.index(from), Keys.index(to - 1));

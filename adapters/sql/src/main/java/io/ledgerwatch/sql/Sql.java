@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,20 @@ public final class Sql {
   /** Takes the current row. */
   public interface RowSink {
     void take(ResultSet row) throws SQLException;
+  }
+
+  /**
+   * Limits how long the server may be silent, and gives the former limit. A driver that lacks this
+   * optional part of JDBC waits until the server answers, or until a limit of its own is reached.
+   */
+  public static int limit(Connection connection, int millis) throws SQLException {
+    try {
+      int former = connection.getNetworkTimeout();
+      connection.setNetworkTimeout(Runnable::run, millis);
+      return former;
+    } catch (SQLFeatureNotSupportedException e) {
+      return 0;
+    }
   }
 
   /** Runs a statement that has no parameters. */

@@ -50,6 +50,29 @@ class ConnectionsTest {
   }
 
   @Test
+  void aServerThatComesBackOnceAnotherHasServedForSomeTimeHasFailedBack() {
+    long[] nanos = {0};
+    connections.keptFor(Duration.ofSeconds(1), () -> nanos[0]);
+    for (String server : List.of("a", "b", "a")) {
+      servers.add(server);
+      assertThat(connections.<String>call(Object::toString)).isEqualTo(server);
+      nanos[0] += Duration.ofSeconds(15).toNanos();
+    }
+    assertThat(connections.answerers().balances()).isFalse();
+  }
+
+  @Test
+  void aSecondLookFindsThatAnEndpointHasMovedThoughTheOldServerStillAnswers() {
+    long[] nanos = {0};
+    servers.addAll(List.of("a", "b"));
+    connections.keptFor(Duration.ofMinutes(1), () -> nanos[0]).call(Object::toString);
+    nanos[0] += Duration.ofSeconds(1).toNanos();
+    connections.lookAgain();
+    connections.lookAgain();
+    assertThat(connections.<String>call(Object::toString)).isEqualTo("b");
+  }
+
+  @Test
   void aConnectionThatTheServerIsAboutToEndIsNotUsedAgain() {
     long[] nanos = {0};
     servers.addAll(List.of("a", "a"));

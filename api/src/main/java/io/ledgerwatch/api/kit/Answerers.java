@@ -28,6 +28,11 @@ public final class Answerers {
     return seen.size() > 1;
   }
 
+  /** Keeps only the last server in mind, so that the return of an earlier one shows no balancer. */
+  public synchronized void forgetEarlier() {
+    seen.removeIf(server -> !server.equals(last));
+  }
+
   public synchronized String last() {
     return last;
   }

@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.api.MemberInfo;
 import io.ledgerwatch.api.ShardLayout;
+import io.ledgerwatch.cli.node.WriteErrors;
 import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Servers;
@@ -55,7 +56,8 @@ final class Coverages {
         Objects.requireNonNullElse(release, "unreleased"),
         members,
         followers,
-        deployment.ingredients().uses(deployment.folder()));
+        deployment.ingredients().uses(deployment.folder()),
+        WriteErrors.commonest(deployment.folder()));
   }
 
   private static Coverage.Member member(

@@ -6,8 +6,8 @@ import io.ledgerwatch.api.IngredientSupport.Count;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.cli.node.CountFiles;
 import io.ledgerwatch.cli.node.RunFolder;
-import io.ledgerwatch.cli.node.SpellingCounts;
 import io.ledgerwatch.cli.plan.IngredientDefinition;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Spelling;
@@ -103,7 +103,7 @@ final class IngredientRunner implements AutoCloseable {
 
   /** A shape or a setting has been tested once a transfer has committed under it. */
   List<Coverage.IngredientUse> uses(RunFolder folder) {
-    Map<String, Count> spellings = use.isEmpty() ? Map.of() : SpellingCounts.read(folder);
+    Map<String, Count> spellings = use.isEmpty() ? Map.of() : CountFiles.SPELLINGS.read(folder);
     return use.stream()
         .map(
             one -> {

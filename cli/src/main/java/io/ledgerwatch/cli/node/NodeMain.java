@@ -139,11 +139,14 @@ public final class NodeMain {
   }
 
   private Store counted(Store store, Wiring wiring) {
+    WriteErrors errors = new WriteErrors(store);
+    ThreadLoop counts = own(new ThreadLoop("counts"));
+    counts.every(Duration.ofMillis(250), () -> errors.write(folder));
     if (wiring.settings().ingredients().stream().anyMatch(one -> !one.routine())) {
-      own(new ThreadLoop("spellings"))
-          .every(Duration.ofMillis(250), () -> SpellingCounts.write(folder, store));
+      counts.every(
+          Duration.ofMillis(250), () -> CountFiles.SPELLINGS.write(folder, store.spellingCounts()));
     }
-    return store;
+    return errors;
   }
 
   private Store leased(Store store, Wiring wiring, Identity run, boolean takesReads) {

@@ -72,7 +72,11 @@ public final class ExternalStore implements RunStore, MemberProbe {
         plan.store().endpoints().isEmpty()
             ? new ThrowawayCluster(plan, adapter, folder, ports)
             : null;
-    settings = throwaway == null ? plan.store().settings() : throwaway.settings();
+    StoreSettings planned = throwaway == null ? plan.store().settings() : throwaway.settings();
+    settings =
+        plan.followers().isEmpty()
+            ? planned
+            : Adapters.asking("store", () -> adapter.withFollowers(planned));
     if (follower().isPresent()
         && plan.followers().stream().anyMatch(each -> each.name().equals(Follower.DEFAULT_NAME))) {
       throw new UsageException(

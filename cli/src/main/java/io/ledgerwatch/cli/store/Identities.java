@@ -40,7 +40,7 @@ public final class Identities {
                                 && !other.identity().equals(one.identity()))
                     .map(
                         other ->
-                            "%s leads to several servers (%s, and %s); list each server itself, and no balancer"
+                            "%s leads to several servers (%s, and %s); list each server itself, and no balancer. With a journal, a balancer over readers may be named in store.options.balanced_readers"
                                 .formatted(one.endpoint(), one.identity(), other.identity())))
         .findFirst();
   }

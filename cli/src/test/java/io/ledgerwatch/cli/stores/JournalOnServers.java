@@ -119,7 +119,7 @@ abstract class JournalOnServers {
     open(Style.READ_WRITE, dialectWith("session ="));
     try (Connection rival = lockAccount(0)) {
       CompletableFuture<Commits> loser = store.commit(transaction("0:100:99"));
-      await().atMost(Duration.ofMinutes(1)).until(servers::someoneWaitsForALock);
+      await().atMost(Duration.ofMinutes(1)).until(() -> servers.waitersForLocks() > 0);
       OrdinaryLogin.sql(rival, "UPDATE ledgerwatch.account SET balance = 150 WHERE id = 0");
       rival.commit();
       assertThat(loser.join().status(0)).isEqualTo(Commits.Status.COMMITTED);
@@ -157,6 +157,29 @@ abstract class JournalOnServers {
     commit("2:100:101");
     assertThat(servers.sql(PRIMARY, "SELECT balance FROM ledgerwatch.account ORDER BY id"))
         .containsExactly("100", "100", "101");
+  }
+
+  @Test
+  void withFollowersNoCommitSlipsInBetweenAHeartbeatsReadingAndItsCommit() throws Exception {
+    StoreSettings patient = servers.settings(Style.CONDITIONAL, dialectWith("session ="));
+    open(servers.adapter.withFollowers(patient));
+    try (Connection blocker = servers.connect(PRIMARY)) {
+      blocker.setAutoCommit(false);
+      OrdinaryLogin.sql(blocker, "INSERT INTO ledgerwatch.cut VALUES (2, 1, '-')");
+      CompletableFuture<Commits> heartbeat = store.commit(transaction(HEARTBEAT + "::1"));
+      await().atMost(Duration.ofMinutes(1)).until(() -> servers.waitersForLocks() == 1);
+      CompletableFuture<Commits> transfer = store.commit(transaction("0:100:99"));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> transfer.isDone() || servers.waitersForLocks() == 2);
+      assertThat(transfer).isNotDone();
+      blocker.rollback();
+      assertThat(List.of(heartbeat.join().status(0), transfer.join().status(0)))
+          .containsOnly(Commits.Status.COMMITTED);
+    }
+    heartbeats++;
+    heartbeat();
+    assertThat(changes("primary", 1, 4)).containsExactly("3 0:100:99");
   }
 
   @Test
@@ -218,7 +241,10 @@ abstract class JournalOnServers {
   }
 
   private void open(Style style, String dialectOrFile) {
-    StoreSettings settings = servers.settings(style, dialectOrFile);
+    open(servers.settings(style, dialectOrFile));
+  }
+
+  private void open(StoreSettings settings) {
     servers.adapter.claim(settings, NEEDS);
     store = servers.adapter.open(settings);
     store.fill(new KeyRange(0, 3), "100".getBytes(UTF_8)).join();

@@ -101,6 +101,34 @@ class JournalRunsIT {
   }
 
   @Test
+  void aReplicaIsAuditedAsAFollowerOfTheKindSqlAndTheReportSaysWhyTransfersAborted()
+      throws Exception {
+    start("mariadb", "mariadb");
+    String follower =
+        "followers=[{name='copy', kind='sql', endpoints=['%s'], options={dialect='mariadb', atomic=true, %s}}]"
+            .formatted(servers.endpoint(REPLICA), visitor.login());
+    try (Program run =
+        visitor.loadedRun(
+            chosen,
+            "store.endpoints=['%s']".formatted(servers.endpoint(PRIMARY)),
+            follower,
+            "checks=[{name='none', query='SELECT id FROM account WHERE balance < 0'}]")) {
+      servers.sql(
+          PRIMARY,
+          "CREATE TRIGGER ledgerwatch.frozen BEFORE UPDATE ON ledgerwatch.account FOR EACH ROW IF NEW.id % 4 = 0 THEN SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = 'frozen'; END IF");
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptions()
+          .until(() -> visitor.report().at("/coverage/errors").toString().contains("frozen"));
+      servers.sql(REPLICA, "UPDATE ledgerwatch.account SET balance = balance + 7 WHERE id = 321");
+      assertThat(run.expect(1)).containsPattern("error +[0-9,]+ of the store's replies: .*frozen");
+      JsonNode finding = visitor.report().at("/violations/0");
+      assertThat(Run.texts(finding.get("copies"))).containsExactly("copy");
+      assertThat(finding.at("/accounts/0/account").asLong()).isEqualTo(321);
+    }
+  }
+
+  @Test
   void aThrowawayPostgresql12PassesWithASpellingWhileItsPrimaryIsKilled() throws Exception {
     String binary = "store.options.binary=" + OtherPostgresql.bin(12).resolve("postgres");
     try (Run run =
@@ -119,7 +147,9 @@ class JournalRunsIT {
   @Test
   void aThrowawayMariadbPassesWhileItsPrimaryIsKilled() throws Exception {
     Program.assumeInstalled("mariadb-install-db");
-    String[] settings = {"store.kind=mariadb", "store.options.replication=semi-sync"};
+    String[] settings = {
+      "store.kind=mariadb", "store.options.replication=semi-sync", "ingredients.use=['savepoints']"
+    };
     try (Run run = Run.light(dir, "journal-faults.toml", settings)) {
       JsonNode report = run.expectPass();
       assertThat(report.get("faults")).hasSize(3);

@@ -105,6 +105,10 @@ final class OrdinaryLogin {
     return new StoreSettings(endpoints, "ledgerwatch/", false, options, Map.of(), style);
   }
 
+  String endpoint(int server) {
+    return endpoints.get(server);
+  }
+
   void stopReplicating() throws SQLException {
     if (postgres) {
       sql(REPLICA, "ALTER SYSTEM SET primary_conninfo = ''");
@@ -144,12 +148,12 @@ final class OrdinaryLogin {
             .formatted(postgres ? "" : "ledgerwatch.", action.formatted(account)));
   }
 
-  boolean someoneWaitsForALock() throws SQLException {
-    String waiting =
+  long waitersForLocks() throws SQLException {
+    return number(
+        PRIMARY,
         postgres
-            ? "SELECT 1 FROM pg_locks WHERE NOT granted"
-            : "SHOW GLOBAL STATUS WHERE variable_name = 'Innodb_row_lock_current_waits' AND value > 0";
-    return !sql(PRIMARY, waiting).isEmpty();
+            ? "SELECT count(*) FROM pg_locks WHERE NOT granted"
+            : "SELECT variable_value FROM information_schema.global_status WHERE variable_name = 'INNODB_ROW_LOCK_CURRENT_WAITS'");
   }
 
   long number(int server, String query) throws SQLException {

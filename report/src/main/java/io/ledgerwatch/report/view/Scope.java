@@ -37,6 +37,11 @@ public final class Scope {
     lines.addAll(ingredients(coverage));
     PaceText.of(report.now().pace(), report.transfers().committed(), report.transfers().aborted())
         .ifPresent(text -> lines.add(new Line("pace", text)));
+    for (Coverage.WriteError error : coverage.errors()) {
+      lines.add(
+          new Line(
+              "error", Words.count(error.count()) + " of the store's replies: " + error.message()));
+    }
     lines.add(new Line("checks", checks(report)));
     if (report.reads() != null && report.reads().checked() > 0) {
       lines.add(new Line("reads", reads(report.reads())));

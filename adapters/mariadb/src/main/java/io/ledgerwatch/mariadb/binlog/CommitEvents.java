@@ -183,6 +183,9 @@ public final class CommitEvents {
   }
 
   private void statement(QueryEventData query) {
+    if (LoggedStatement.staysInTheSystem(query.getSql())) {
+      return;
+    }
     LoggedStatement statement = LoggedStatement.of(database, query.getDatabase(), query.getSql());
     writes.statement(statement);
     hasStatements = true;

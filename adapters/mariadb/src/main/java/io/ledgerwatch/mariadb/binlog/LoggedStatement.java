@@ -26,6 +26,9 @@ public record LoggedStatement(Set<SqlTable> written, boolean mayWrite) {
   private static final Pattern COMMENT = Pattern.compile("(?s)/\\*.*?\\*/|(?:#|--\\s)[^\\n]*+");
   private static final Pattern ANY_TABLE = Pattern.compile(TABLE);
   private static final Pattern CHANGE = Pattern.compile("(?i)\\b(?:UPDATE|DELETE)\\b");
+  private static final Pattern SYSTEM_INSERT =
+      Pattern.compile(
+          "(?i)INSERT INTO mysql\\.\\w++ ?\\([\\w, ]++\\) VALUES ?\\([0-9, ]++\\)(?: ON DUPLICATE KEY UPDATE \\w++ ?= ?[0-9]++)?");
   private static final List<Pattern> ONE_TARGET =
       Stream.of(
               "(?:INSERT|REPLACE)" + MODIFIERS + TABLE,
@@ -33,6 +36,14 @@ public record LoggedStatement(Set<SqlTable> written, boolean mayWrite) {
               "DELETE" + MODIFIERS + TABLE + "\\s*+(?:\\z|(?:WHERE|ORDER|LIMIT|RETURNING)\\b)")
           .map(form -> Pattern.compile("\\s*+" + form, CASE_INSENSITIVE))
           .toList();
+
+  /**
+   * Whether it only inserts constants into a table of the database {@code mysql}, as the heartbeat
+   * of Amazon RDS does. It calls nothing, and the server allows no trigger there.
+   */
+  static boolean staysInTheSystem(String sql) {
+    return SYSTEM_INSERT.matcher(sql).matches();
+  }
 
   /** {@code current} is the session's database, or empty. */
   public static LoggedStatement of(Database database, String current, String sql) {

@@ -7,6 +7,8 @@ import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.mariadb.server.ReplicationMode;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +50,8 @@ final class LocalReplicas implements Formation {
               product.kind(),
               Integer.toString(i + 1),
               orders(i).folder().toString());
-      Map<String, String> options = ServerOptions.merged(defaults(), layout(i), site.settings());
+      Map<String, String> options =
+          ServerOptions.merged(defaults(installation), layout(i), site.settings());
       members.add(
           new Member(
               HOST + fronts[i],
@@ -96,7 +99,7 @@ final class LocalReplicas implements Formation {
     return new Orders(site.dir().resolve("orders").resolve(ClusterSite.name(index)));
   }
 
-  private Map<String, String> defaults() {
+  private Map<String, String> defaults(ServerProgram installation) {
     Map<String, String> all = new TreeMap<>();
     if (product == Product.MARIADB) {
       all.putAll(ServerOptions.MARIADB);
@@ -108,7 +111,13 @@ final class LocalReplicas implements Formation {
       all.put("rpl_semi_sync_slave_kill_conn_timeout", "1");
       return all;
     }
-    all.put("innodb_redo_log_capacity", "64M");
+    if (!site.settings().containsKey("innodb_redo_log_capacity")) {
+      all.put("loose_innodb_redo_log_capacity", "64M"); // Releases before 8.0.30 lack it.
+    }
+    Path plugins = installation.tools().resolveSibling("lib/plugin");
+    if (Files.isDirectory(plugins)) {
+      all.put("plugin_dir", plugins.toString()); // Some builds that can be moved look elsewhere.
+    }
     all.put("innodb_log_writer_threads", "OFF"); // They spin, on cores that the harness shares.
     all.put("character_set_server", "utf8mb4");
     all.put("collation_server", "utf8mb4_0900_ai_ci");

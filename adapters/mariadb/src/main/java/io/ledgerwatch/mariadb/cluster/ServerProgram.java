@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.api.kit.Release;
+import io.ledgerwatch.jdbc.JournalVariant;
 import io.ledgerwatch.mariadb.server.MariaOptions;
 import io.ledgerwatch.mariadb.server.Product;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The server of a throwaway cluster, and the tools that came with it. */
@@ -34,14 +36,14 @@ record ServerProgram(Path server) {
         throw new IllegalArgumentException(
             "store.options.binary is MariaDB's server; its store.kind is \"mariadb\"");
       }
-      return checked(product, given);
+      return checked(options, given);
     }
     Stream<Path> found = Options.allOnPath(program);
     return (product == Product.MYSQL
             ? found.filter(each -> !isMariadb(each))
             : Stream.concat(found, Stream.of(DEBIANS).filter(Files::isExecutable)))
         .findFirst()
-        .map(server -> checked(product, server))
+        .map(server -> checked(options, server))
         .orElseThrow(() -> Options.noProgram(program, install));
   }
 
@@ -68,10 +70,13 @@ record ServerProgram(Path server) {
   }
 
   /** An older MySQL would only stop at an option that it does not know. */
-  private static ServerProgram checked(Product product, Path server) {
-    if (product == Product.MYSQL) {
-      Release.in(version(server))
-          .ifPresent(release -> release.require(new Release(8, 4, 0), server.toString()));
+  private static ServerProgram checked(MariaOptions options, Path server) {
+    Optional<Release> release =
+        options.product() == Product.MYSQL ? Release.in(version(server)) : Optional.empty();
+    if (release.isPresent() && JournalVariant.isOn(options.all())) {
+      release.get().require(new Release(8, 0, 26), server.toString());
+    } else if (release.isPresent()) {
+      JournalVariant.advising(() -> release.get().require(new Release(8, 4, 0), server.toString()));
     }
     return new ServerProgram(server);
   }

@@ -52,12 +52,12 @@ public record MemberRole(
                 new MemberRole(
                     row.getLong(1),
                     row.getString(2),
-                    Set.of("0", "OFF").contains(row.getString(3)) && group == inGroup,
+                    row.getBoolean(3) && group == inGroup,
                     inGroup,
                     channels.stream().map(ReplicaChannel::source).collect(Collectors.toSet()),
                     channels.stream().anyMatch(ReplicaChannel::applies),
                     executed),
-            "SELECT @@global.server_id, " + origin(options) + ", @@read_only")
+            "SELECT @@global.server_id, " + origin(options) + ", " + Product.WRITABLE)
         .get(0);
   }
 

@@ -112,6 +112,9 @@ public final class SourceWatch implements WriteTargets {
 
   private void poll(int member) {
     try {
+      if (writers.isEmpty() && firstAnswers.getCount() == 0) {
+        connections.get(member).lookAgain();
+      }
       MemberRole role =
           connections.get(member).call(on -> MemberRole.of(on, servers.get(member).options()));
       if (role.inGroup() && role.writable()) {

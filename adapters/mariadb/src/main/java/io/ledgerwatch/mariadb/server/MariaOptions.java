@@ -52,6 +52,7 @@ public record MariaOptions(
             "in_flight",
             JournalVariant.OPTION,
             JournalOptions.BALANCED,
+            JournalOptions.FOLLOWED,
             "atomic");
     // Each of these refuses a bad value.
     all.writeEndpoint();

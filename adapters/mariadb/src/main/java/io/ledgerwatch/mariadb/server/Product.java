@@ -9,6 +9,10 @@ public enum Product {
   MARIADB("MariaDB", ReplicationMode.GALERA, ReplicationMode.SEMI_SYNC, ReplicationMode.ASYNC),
   MYSQL("MySQL", ReplicationMode.SEMI_SYNC, ReplicationMode.ASYNC, ReplicationMode.GROUP);
 
+  /** A condition on a server. The readers of Amazon Aurora have only the second setting. */
+  public static final String WRITABLE =
+      "concat(@@read_only) IN ('0', 'OFF') AND concat(@@innodb_read_only) IN ('0', 'OFF')";
+
   private final String title;
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.

@@ -30,4 +30,18 @@ class LoggedStatementTest {
     assertThat(statement.written()).hasToString(written);
     assertThat(statement.mayWrite()).isEqualTo(may);
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+  INSERT INTO mysql.rds_heartbeat2(id, value) values (1,15) ON DUPLICATE KEY UPDATE value = 15 | true
+  INSERT INTO mysql.rds_heartbeat2(id, value) values (1, bank.pay(2))                          | false
+  INSERT INTO mysql.rds_heartbeat2(id) values (1) ON DUPLICATE KEY UPDATE value = pay(2)       | false
+  INSERT INTO shop.orders(id) values (1)                                                       | false
+  """)
+  void onlyConstantsForATableOfTheSystemCanReachNoTriggerOrFunction(String sql, boolean stays) {
+    assertThat(LoggedStatement.staysInTheSystem(sql)).isEqualTo(stays);
+  }
 }

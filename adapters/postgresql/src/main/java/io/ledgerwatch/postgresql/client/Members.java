@@ -32,6 +32,9 @@ public final class Members implements AutoCloseable {
 
   private final List<IntConsumer> watchers = new CopyOnWriteArrayList<>();
 
+  /** Whether the last caller that needed the primary found none. */
+  private volatile boolean isPrimaryMissed;
+
   private record Seen(boolean writable, long timeline, long atNanos, String state) {}
 
   public Members(StoreSettings settings) {
@@ -69,11 +72,12 @@ public final class Members implements AutoCloseable {
 
   /** Fails as "unavailable", saying what each server is, if none is the primary. */
   public int primaryIndex() {
-    return findPrimary()
-        .orElseThrow(
-            () ->
-                new StoreException(
-                    StoreException.Kind.UNAVAILABLE, "no endpoint is the primary: " + states()));
+    OptionalInt found = findPrimary();
+    isPrimaryMissed = found.isEmpty();
+    return found.orElseThrow(
+        () ->
+            new StoreException(
+                StoreException.Kind.UNAVAILABLE, "no endpoint is the primary: " + states()));
   }
 
   public OptionalInt findPrimary() {
@@ -118,11 +122,17 @@ public final class Members implements AutoCloseable {
   private void poll(int member) {
     PostgresServer server = servers.get(member);
     try {
+      if (isPrimaryMissed) {
+        server.reads().lookAgain();
+      }
       Position at = Position.of(server);
       String state =
           "%s is %s on timeline %d"
               .formatted(
                   server.endpoint(), at.writable() ? "writable" : "a standby", at.timeline());
+      if (at.writable()) {
+        isPrimaryMissed = false;
+      }
       note(member, new Seen(at.writable(), at.timeline(), System.nanoTime(), state));
       Seen[] all = lastSeen();
       IntStream.range(0, all.length)

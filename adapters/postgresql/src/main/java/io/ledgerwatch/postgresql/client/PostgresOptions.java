@@ -61,6 +61,7 @@ public record PostgresOptions(
             "one_order",
             JournalVariant.OPTION,
             JournalOptions.BALANCED,
+            JournalOptions.FOLLOWED,
             LogFolder.OPTION,
             "subscriber",
             "promote",

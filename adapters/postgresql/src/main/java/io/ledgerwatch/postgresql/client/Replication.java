@@ -8,12 +8,17 @@ import java.util.Optional;
 
 /** Whether a cluster could lose any one member now. It asks only what every role may see. */
 public final class Replication {
-  /** A role that may not see the receiver's status sees that there is one. */
+  /**
+   * A role that may not see the receiver's status sees that there is one. Aurora's readers share
+   * the writer's storage, and fail that question.
+   */
   private static final String ROLE =
       """
       SELECT pg_is_in_recovery(),
-        EXISTS (SELECT FROM pg_stat_wal_receiver WHERE coalesce(status = 'streaming', true)),
-        current_setting('synchronous_standby_names') NOT IN ('', '*')""";
+        CASE WHEN %s THEN true
+          ELSE EXISTS (SELECT FROM pg_stat_wal_receiver WHERE coalesce(status = 'streaming', true)) END,
+        current_setting('synchronous_standby_names') NOT IN ('', '*')"""
+          .formatted(Position.IS_AURORA);
 
   private record Role(boolean standby, boolean streams, boolean namesStandby) {}
 

@@ -1,9 +1,12 @@
 package io.ledgerwatch.postgresql.client;
 
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.jdbc.Access;
 import io.ledgerwatch.jdbc.Cuts;
 import io.ledgerwatch.jdbc.DialectFile;
 import io.ledgerwatch.jdbc.Journal;
+import io.ledgerwatch.jdbc.JournalOptions;
 import io.ledgerwatch.jdbc.JournalTables;
 import io.ledgerwatch.jdbc.RowImages;
 import io.ledgerwatch.sql.Sql;
@@ -25,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * replaced and stored, whoever wrote it and however, and it takes no lock before the write. A
  * commit's id is the highest of its rows', which is drawn after its last write.
  */
-public record TriggerJournal(SchemaNames layout) implements Journal {
+public record TriggerJournal(SchemaNames layout, boolean hasGate) implements Journal {
   /** The rows that a session writes after this are in no journal row. */
   public static final String FILLING = "SET ledgerwatch.filling = on";
 
@@ -67,12 +70,43 @@ public record TriggerJournal(SchemaNames layout) implements Journal {
       CREATE TRIGGER ledgerwatch_journal AFTER INSERT OR UPDATE OR DELETE ON %3$s FOR EACH ROW
         WHEN (current_setting('ledgerwatch.filling', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION %1$s()""";
 
+  /** It is passed only as a transaction commits, so whoever holds it waits for no row or client. */
+  private static final String GATE =
+      """
+    CREATE FUNCTION %1$s() RETURNS trigger LANGUAGE plpgsql
+      AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(%2$s); RETURN NULL; END';
+    CREATE CONSTRAINT TRIGGER gate AFTER INSERT ON %3$s INITIALLY DEFERRED
+      FOR EACH ROW EXECUTE FUNCTION %1$s()""";
+
   private static final String COLUMNS = "id, xid, kind, row_id, before, after";
 
   private record Entry(long id, long xid, RowImages images) {}
 
+  /** One that is only to be stopped or dropped. */
+  public TriggerJournal(SchemaNames layout) {
+    this(layout, false);
+  }
+
+  public static TriggerJournal of(SchemaNames layout, PostgresOptions options) {
+    return new TriggerJournal(
+        layout,
+        options.all().flag(JournalOptions.FOLLOWED) || !options.subscriber().equals("none"));
+  }
+
+  public static Access access(StoreSettings settings) {
+    PostgresOptions options = PostgresOptions.of(settings.options());
+    TriggerJournal journal = of(SchemaNames.of(options, settings.prefix()), options);
+    return new Access(
+        journal.tables(),
+        journal,
+        journal.layout,
+        journal.tables().blanks(),
+        options.all(),
+        endpoint -> PostgresServer.all(settings.at(List.of(endpoint))).get(0)::dialPlainly);
+  }
+
   /** The names have Ledgerwatch's in them, since a team's ledger may have a journal of its own. */
-  public JournalTables tables() {
+  private JournalTables tables() {
     return new JournalTables(
         DialectFile.bundled("postgresql"),
         layout.schema(),
@@ -108,6 +142,9 @@ public record TriggerJournal(SchemaNames layout) implements Journal {
           connection,
           TRIGGER.formatted(lister(table), SchemaNames.literal(body), layout.name(table)));
     }
+    if (hasGate) {
+      Sql.execute(connection, GATE.formatted(function("gate"), gate(), journal()));
+    }
     new Cuts(cuts()).begin(connection);
   }
 
@@ -117,6 +154,7 @@ public record TriggerJournal(SchemaNames layout) implements Journal {
       for (SqlTable table : SqlTable.values()) {
         Sql.execute(connection, "DROP FUNCTION IF EXISTS " + lister(table) + "() CASCADE");
       }
+      Sql.execute(connection, "DROP FUNCTION IF EXISTS " + function("gate") + "() CASCADE");
     }
   }
 
@@ -135,6 +173,9 @@ public record TriggerJournal(SchemaNames layout) implements Journal {
 
   @Override
   public List<String> take(Connection connection) throws SQLException {
+    if (hasGate) {
+      Sql.execute(connection, "SELECT pg_advisory_xact_lock(" + gate() + ")");
+    }
     long own = Long.parseLong(Sql.text(connection, "SELECT txid_current()").orElseThrow());
     Map<Long, List<Entry>> commits = new HashMap<>();
     for (Entry entry : entries(connection, "DELETE FROM " + journal() + " RETURNING " + COLUMNS)) {
@@ -192,6 +233,15 @@ public record TriggerJournal(SchemaNames layout) implements Journal {
   }
 
   private String lister(SqlTable table) {
-    return SchemaNames.quote(layout.schema()) + ".ledgerwatch_list_" + table.label();
+    return function("list_" + table.label());
+  }
+
+  private String function(String name) {
+    return SchemaNames.quote(layout.schema()) + ".ledgerwatch_" + name;
+  }
+
+  /** The two numbers of the gate's advisory lock. */
+  private String gate() {
+    return layout.runName().hashCode() + ", 1";
   }
 }

@@ -6,6 +6,7 @@ import io.ledgerwatch.postgresql.client.PostgresServer;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,10 @@ final class GapReader implements AutoCloseable {
       otherwise = e.getCause();
       startElsewhere();
     } catch (SQLException e) {
+      Optional<String> refusal = PhysicalReplication.refusal(e);
+      if (refusal.isPresent()) {
+        throw new NotPlain("no other way to be read, as " + refusal.get());
+      }
       if (!Slot.walIsGone(e)) {
         throw server.reads().failed(e);
       }

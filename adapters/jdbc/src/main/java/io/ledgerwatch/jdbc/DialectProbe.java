@@ -1,0 +1,95 @@
+package io.ledgerwatch.jdbc;
+
+import io.ledgerwatch.sql.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Tries each key of a dialect that needs no table, by itself. A key that fails is noted and left
+ * out, so that the {@link DialectTrial} can still find the faults of the others. It writes nothing.
+ */
+final class DialectProbe {
+  private final Set<String> faults = new LinkedHashSet<>();
+  private JournalTables tables;
+
+  DialectProbe(List<String> endpoints, Access access) {
+    tables = access.tables();
+    for (String endpoint : endpoints) {
+      try (Connection connection = access.openers().apply(endpoint).open()) {
+        JdbcServer.limit(connection, JdbcServer.USUAL);
+        tryKeys(connection);
+      } catch (SQLException silent) {
+        // An endpoint that does not answer is left to the claim, which waits for it.
+      }
+    }
+  }
+
+  Set<String> faults() {
+    return faults;
+  }
+
+  /** The tables, in the dialect without its faulty keys. */
+  JournalTables tables() {
+    return tables;
+  }
+
+  private void tryKeys(Connection connection) throws SQLException {
+    for (String key : List.of("session", "read_session", "write_session")) {
+      tryKey(connection, key, dialect().statements(key));
+    }
+    for (String key : List.of("identity", "life", "writable")) {
+      tryKey(connection, key, List.of(dialect().text(key)));
+    }
+    if (dialect().text("writable").isEmpty()
+        || DialectFile.isYes(Sql.text(connection, dialect().text("writable")).orElse(""))) {
+      tryKey(connection, "term", List.of(dialect().text("term")));
+    }
+    try {
+      Sql.execute(connection, "SELECT 1 FROM " + tables.name("no_such_table"));
+    } catch (SQLException e) {
+      requireOpen(connection, e);
+      if (!dialect().lists("missing_table", e)) {
+        // Some databases give one SQLSTATE for most errors, so the vendor's code is the safer.
+        String code = e.getErrorCode() == 0 ? e.getSQLState() : "" + e.getErrorCode();
+        faults.add(
+            "a read of a table that is not there gave \"%s\"; if that only says that there is no such table, add %s to the dialect's key missing_table"
+                .formatted(firstLine(e), code));
+        tables =
+            tables.in(
+                dialect().with("missing_table", dialect().text("missing_table") + "," + code));
+      }
+    }
+  }
+
+  private void tryKey(Connection connection, String key, List<String> statements)
+      throws SQLException {
+    for (String statement : statements) {
+      try {
+        if (!statement.isEmpty()) {
+          Sql.execute(connection, statement);
+        }
+      } catch (SQLException e) {
+        requireOpen(connection, e);
+        faults.add("the dialect's key %s fails: %s".formatted(key, firstLine(e)));
+        tables = tables.in(dialect().with(key, ""));
+      }
+    }
+  }
+
+  private static void requireOpen(Connection connection, SQLException failure) throws SQLException {
+    if (connection.isClosed()) {
+      throw failure;
+    }
+  }
+
+  private static String firstLine(SQLException failure) {
+    return String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
+  }
+
+  private DialectFile dialect() {
+    return tables.dialect();
+  }
+}
