@@ -173,7 +173,7 @@ public final class Tallier {
   private void addRow(long key, long number, Values values, int i) {
     long account = Hash.mix(hashKey, key);
     long balance = balance(key, number);
-    rows.add(balance, Hash.mix(account, values, i));
+    rows.add(balance, rowHash(account, number, values, i));
     weight.add(account, balance);
     mix.addRow(key, balance);
   }
@@ -181,13 +181,15 @@ public final class Tallier {
   private void addChange(Changes page, int i) {
     long key = page.keys().get(i);
     long account = Hash.mix(hashKey, key);
-    long was = balance(key, Decimal.read(page.before(), i));
-    long is = balance(key, Decimal.read(page.after(), i));
+    long before = Decimal.read(page.before(), i);
+    long after = Decimal.read(page.after(), i);
+    long was = balance(key, before);
+    long is = balance(key, after);
     if (!page.before().isAbsent(i)) {
-      rows.remove(was, Hash.mix(account, page.before(), i));
+      rows.remove(was, rowHash(account, before, page.before(), i));
     }
     if (!page.after().isAbsent(i)) {
-      rows.add(is, Hash.mix(account, page.after(), i));
+      rows.add(is, rowHash(account, after, page.after(), i));
     }
     weight.add(account, is - was);
     move(account, page.versions().get(i), is - was);
@@ -198,6 +200,11 @@ public final class Tallier {
     }
   }
 
+  /** A number has only one text, so it can stand for that. */
+  private static long rowHash(long account, long number, Values values, int i) {
+    return number == Decimal.MALFORMED ? Hash.mix(~account, values, i) : Hash.mix(account, number);
+  }
+
   private void addReceipt(Changes page, int i) {
     Receipt receipt = Receipt.read(page.after(), i);
     if (receipt == null) {
@@ -205,18 +212,23 @@ public final class Tallier {
     } else if (receipt.fences()) {
       place(page, i);
     } else {
-      surplus -= receipt.legs();
       long position = page.versions().get(i);
-      for (int leg = 0; leg < receipt.legs(); leg++) {
-        long account = receipt.account(leg);
-        move(Hash.mix(hashKey, account), position, -receipt.move(account));
-      }
+      addLegs(receipt, position);
       long hash = transferHash(hashKey, page, i);
       transfers.add(receipt.amount(), hash);
       placed += Hash.mix(hash, position);
       long stream = Streams.ofSlotKey(page.keys().get(i));
       streams.addAndGet(stream, 1);
       mix.addReceipt(receipt, stream, position);
+    }
+  }
+
+  private void addLegs(Receipt receipt, long position) {
+    int legs = receipt.legs();
+    surplus -= legs;
+    for (int leg = 0; leg < legs; leg++) {
+      long account = receipt.account(leg);
+      move(Hash.mix(hashKey, account), position, -receipt.move(account));
     }
   }
 

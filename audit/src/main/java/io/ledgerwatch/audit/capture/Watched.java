@@ -46,6 +46,6 @@ public final class Watched {
   }
 
   boolean has(long key) {
-    return Arrays.binarySearch(keys, key) >= 0;
+    return keys.length > 0 && Arrays.binarySearch(keys, key) >= 0;
   }
 }
