@@ -6,23 +6,40 @@ import io.ledgerwatch.api.Values;
 public record RowSum(long rows, long sum) {
   static final RowSum ZERO = new RowSum(0, 0);
 
-  public static RowSum of(Values values) {
+  /** So many cannot overflow. */
+ private static final int SAFE_DIGITS = 18;
+
+ public static RowSum of(Values values) {
     byte[] bytes = values.array();
+ int[] ends = values.ends();
     long rows = 0;
     long sum = 0;
-    for (int i = 0; i < values.size(); i++) {
-      int at = values.offset(i);
-      int end = at + values.length(i);
-      long number = 0;
-      for (; at < end && bytes[at] >= '0' && bytes[at] <= '9'; at++) {
-        number = Math.addExact(Math.multiplyExact(number, 10), bytes[at] - '0');
-      }
-      if (at == end && values.length(i) > 0) {
+    for (int i = 0, start = 0; i < values.size(); i++) {
+      int end = ends[i];
+      long number = end <= start ? -1 : number(bytes, start, end);
+      if (number >= 0) {
         rows++;
         sum = Math.addExact(sum, number);
       }
+      start = Math.max(start, end);
     }
     return new RowSum(rows, sum);
+  }
+
+  /** It is -1 if the text is not all digits. */
+  private static long number(byte[] bytes, int start, int end) {
+    long number = 0;
+    for (int at = start; at < end; at++) {
+      int digit = bytes[at] - '0';
+      if (digit < 0 || digit > 9) {
+        return -1;
+      }
+      number =
+          at - start < SAFE_DIGITS
+              ? number * 10 + digit
+              : Math.addExact(Math.multiplyExact(number, 10), digit);
+    }
+    return number;
   }
 
   public RowSum plus(RowSum other) {
