@@ -7,11 +7,11 @@ public record RowSum(long rows, long sum) {
   static final RowSum ZERO = new RowSum(0, 0);
 
   /** So many cannot overflow. */
- private static final int SAFE_DIGITS = 18;
+  private static final int SAFE_DIGITS = 18;
 
- public static RowSum of(Values values) {
+  public static RowSum of(Values values) {
     byte[] bytes = values.array();
- int[] ends = values.ends();
+    int[] ends = values.ends();
     long rows = 0;
     long sum = 0;
     for (int i = 0, start = 0; i < values.size(); i++) {

@@ -46,7 +46,7 @@ record Proposal(
   }
 
   static Proposal in(LogEntryProto entry) {
-    In in = new In(entry.getStateMachineLogEntry().getLogData().toByteArray());
+    In in = EntryBytes.of(entry.getStateMachineLogEntry().getLogData());
     long term = in.unsigned();
     long millis = in.unsigned();
     List<Hit> hits = new ArrayList<>();
@@ -77,7 +77,7 @@ record Proposal(
   }
 
   int chunkBytes() {
-    return chunk == null ? 0 : chunk.bytes().length;
+    return chunk == null ? 0 : chunk.size();
   }
 
   ByteString encode() {

@@ -20,9 +20,10 @@ import java.util.stream.IntStream;
  *
  * @param base the last version of the chunk before; the versions after it may be unused
  * @param last its last version
+ * @param bytes may be the whole message that brought it, which then need not be copied
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Chunk(long base, long last, byte[] bytes) {
+public record Chunk(long base, long last, byte[] bytes, int offset, int size) {
   private static final int WRITES = 0;
   private static final int FILL = 1;
   private static final int ARM = 2;
@@ -41,6 +42,10 @@ public record Chunk(long base, long last, byte[] bytes) {
       System.arraycopy(sections, from, all, out.size(), length);
       return all;
     }
+  }
+
+  private Chunk(long base, long last, byte[] bytes) {
+    this(base, last, bytes, 0, bytes.length);
   }
 
   /** With all writes in one shard. */
@@ -66,25 +71,28 @@ public record Chunk(long base, long last, byte[] bytes) {
   }
 
   public static Chunk read(In in) {
-    return new Chunk(in.unsigned(), in.unsigned(), in.bytes());
+    long base = in.unsigned();
+    long last = in.unsigned();
+    int size = in.count();
+    return new Chunk(base, last, in.array(), in.skip(size), size);
   }
 
   public void write(Out out) {
-    out.unsigned(base).unsigned(last).bytes(bytes);
+    out.unsigned(base).unsigned(last).unsigned(size).raw(bytes, offset, size);
   }
 
   /** Whether it is about a switch, without decoding it. */
   public boolean isOrder() {
-    return bytes[0] >= ARM;
+    return bytes[offset] >= ARM;
   }
 
   public boolean isWrites() {
-    return bytes[0] == WRITES;
+    return bytes[offset] == WRITES;
   }
 
   /** How many transactions a chunk of writes has, whichever shards they write to. */
   public int transactions() {
-    return Head.read(new In(bytes)).transactions;
+    return Head.read(new In(bytes, offset, size)).transactions;
   }
 
   /** Whether it lacks no row of these shards. */
@@ -92,7 +100,7 @@ public record Chunk(long base, long last, byte[] bytes) {
     if (!isWrites()) {
       return true;
     }
-    In in = new In(bytes);
+    In in = new In(bytes, offset, size);
     Head head = Head.read(in);
     return head.first <= wanted.first()
         && head.first + skip(in, head.shards) > Math.min(wanted.last(), head.shards);
@@ -104,7 +112,7 @@ public record Chunk(long base, long last, byte[] bytes) {
       return this;
     }
     require(wanted);
-    In in = new In(bytes);
+    In in = new In(bytes, offset, size);
     Head head = Head.read(in);
     skip(in, wanted.first() - head.first);
     int from = in.skip(0);
@@ -120,7 +128,7 @@ public record Chunk(long base, long last, byte[] bytes) {
   /** Replaces some rows with one shard's part of a chunk of writes, and returns them. */
   public ShardRows rows(int shard, ShardRows into) {
     require(new ShardRange(shard, shard));
-    In in = new In(bytes);
+    In in = new In(bytes, offset, size);
     skip(in, shard - Head.read(in).first);
     int length = in.count();
     return into.read(new In(bytes, in.skip(length), length));
@@ -128,7 +136,7 @@ public record Chunk(long base, long last, byte[] bytes) {
 
   /** It must have every shard. */
   public CommitEntry decode() {
-    In in = new In(bytes);
+    In in = new In(bytes, offset, size);
     return switch (in.count()) {
       case WRITES -> join(in.count(), in.count());
       case FILL -> new CommitEntry.Fill(new KeyRange(in.unsigned(), in.unsigned()), in.bytes());

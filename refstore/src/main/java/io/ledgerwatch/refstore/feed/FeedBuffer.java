@@ -49,11 +49,11 @@ public final class FeedBuffer {
     synchronized (this) {
       while (bytes > limitBytes) {
         Chunk oldest = byLastVersion.pollFirstEntry().getValue();
-        bytes -= oldest.bytes().length + OVERHEAD_BYTES;
+        bytes -= oldest.size() + OVERHEAD_BYTES;
         start = oldest.last();
       }
       byLastVersion.put(chunk.last(), chunk);
-      bytes += chunk.bytes().length + OVERHEAD_BYTES;
+      bytes += chunk.size() + OVERHEAD_BYTES;
       woken = waiters;
       waiters = new ArrayList<>();
     }
@@ -84,7 +84,7 @@ public final class FeedBuffer {
       long size = 0;
       for (Chunk chunk : byLastVersion.tailMap(waiter.after, false).values()) {
         chunks.add(chunk);
-        size += chunk.bytes().length;
+        size += chunk.size();
         if (size > FeedCalls.REPLY_BYTES) {
           break;
         }

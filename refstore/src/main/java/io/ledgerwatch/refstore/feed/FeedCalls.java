@@ -78,7 +78,7 @@ public final class FeedCalls {
     /** With only the rows of these shards. */
     public Out encode(ShardRange shards) {
       List<Chunk> cut = chunks.stream().map(chunk -> chunk.only(shards)).toList();
-      Out out = new Out(16 + cut.stream().mapToInt(chunk -> chunk.bytes().length + 32).sum());
+      Out out = new Out(16 + cut.stream().mapToInt(chunk -> chunk.size() + 32).sum());
       out.flag(more);
       cut.forEach(chunk -> chunk.write(out));
       return out;
