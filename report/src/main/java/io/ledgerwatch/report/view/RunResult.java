@@ -1,6 +1,7 @@
 package io.ledgerwatch.report.view;
 
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.report.Coverage;
 import io.ledgerwatch.report.Recovery;
@@ -57,16 +58,7 @@ public record RunResult(
         name,
         report.verdict(),
         seed,
-        first
-            .map(
-                one ->
-                    one.kind()
-                        + switch (one.copies().size()) {
-                          case 0 -> "";
-                          case 1 -> " on one copy";
-                          default -> " on several copies";
-                        })
-            .orElse(null),
+        first.map(RunResult::failure).orElse(null),
         first.map(Violation::summary).orElse(Summary.headline(report)),
         report.ended() ? report.missedObjectives() : List.of(),
         actions(report),
@@ -142,5 +134,18 @@ public record RunResult(
                 kind -> kind.kind().split(" ", 2)[0],
                 TreeMap::new,
                 Collectors.summingLong(Recovery.OfKind::faults)));
+  }
+
+  /** Statements have rules of their own, and which copy is asked first is chance. */
+  private static String failure(Violation violation) {
+    if (violation.kind().equals(Kind.WRONG_STATEMENT.label())) {
+      return violation.id();
+    }
+    return violation.kind()
+        + switch (violation.copies().size()) {
+          case 0 -> "";
+          case 1 -> " on one copy";
+          default -> " on several copies";
+        };
   }
 }
