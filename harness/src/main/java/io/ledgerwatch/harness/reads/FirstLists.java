@@ -30,7 +30,9 @@ public record FirstLists(long verified, List<Listing> stretches) implements Part
   /** Minutes of a dozen areas. The load pauses before the audit falls that far behind. */
   private static final int MAX_STRETCHES = 16_384;
 
-  private static final int HEARTBEATS_IN_A_SLICE = 16;
+  /** The newest slice changes with every listing, and then goes to every node again. */
+  private static final int HEARTBEATS_IN_A_SLICE = 4;
+
   private static final Comparator<Listing> IN_ORDER =
       Comparator.<Listing>comparingLong(one -> one.stretch.end.ordinal())
           .thenComparing(one -> one.stretch.copy)
