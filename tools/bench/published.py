@@ -109,11 +109,21 @@ BUGS = [
         f"{STATEMENT}-.*entries",
         control="postgresql-15.20",
     ),
-    Bug("mysql-online-rebuild", "mysql-8.4.2", ("optimize.*|.*in-place",), control="mysql-9.6.0"),
-    Bug("mysql-xa-crash", "mysql-8.0.29", ("two-phase.*",), control="mysql-8.4.2"),
-    Bug("mongodb-unique-index", "mongodb-5.0.1", ("requests",), control="mongodb-5.0.3"),
     Bug(
-        "mongodb-chunk-move", "mongodb-6.0.12", ("slow-.*|posting-first",), control="mongodb-6.0.16"
+        "mysql-online-rebuild",
+        "mysql-8.4.2",
+        ("optimize.*|.*in-place",),
+        "damaged-row|wrong-statement",
+        control="mysql-9.6.0",
+    ),
+    Bug("mysql-xa-crash", "mysql-8.0.29", ("two-phase.*",), control="mysql-8.4.2"),
+    Bug("mongodb-unique-index", "mongodb-5.0.1", ("requests",), STATEMENT, control="mongodb-5.0.3"),
+    Bug(
+        "mongodb-chunk-move",
+        "mongodb-6.0.12",
+        ("slow-.*|posting-first", "two-shards"),
+        "missing-leg|wrong-amount",
+        control="mongodb-6.0.16",
     ),
     Bug(
         "etcd-compacted-read-in-txn",
@@ -133,7 +143,7 @@ BUGS = [
     Bug(
         "mariadb-lost-update",
         "mariadb",
-        failure="lost-update",
+        failure="lost-update|wrong-amount",
         plan=("load.style=read-write", REPEATABLE),
         control_keys=("store.settings.innodb_snapshot_isolation=ON",),
         disputed=True,
