@@ -5,8 +5,9 @@
 #   SCRIPT FAULT                                 is what the plan's [store.commands] call
 #
 # The plans use the ports 25001 to 25004. PORTS="A B C D" chooses others.
+# With VERB=campaign, the plan and the options are those of `ledgerwatch campaign`.
 here=$(CDPATH='' cd -- "$(dirname -- "$0")" && pwd)
-ledgerwatch=$here/../../ledgerwatch
+ledgerwatch=${PROGRAM:-$here/../../ledgerwatch}
 [ -x "$ledgerwatch" ] || ledgerwatch=$here/../../bin/ledgerwatch
 # shellcheck disable=SC2034 # Only etcd has peer ports.
 read -r source_port follower_port source_peer follower_peer <<EOF
@@ -21,10 +22,10 @@ start() {
   echo $! >"$WORK/$name.pid"
 }
 
-# build PROJECT: builds a Maven project of this folder, which may be read-only, in $WORK/build.
+# build PROJECT [OPTION]: builds a Maven project of this folder, which may be read-only, in $WORK/build.
 build() {
   cp -R --no-preserve=mode "$here/$1" "$WORK/build"
-  mvn -B -q -f "$WORK/build/pom.xml" compile
+  mvn -B -q -f "$WORK/build/pom.xml" ${2:+"$2"} compile
 }
 
 signal() { kill "-$1" "$(cat "$WORK/$2.pid")"; }
@@ -75,7 +76,7 @@ main() {
   trap 'exit 3' HUP INT TERM
   sed "s/:25001\"/:$source_port\"/; s/:25002\"/:$follower_port\"/" "$plan" >"$WORK/plan.toml"
   set_up
-  "$ledgerwatch" run "$WORK/plan.toml" "$@" &
+  "$ledgerwatch" "${VERB:-run}" "$WORK/plan.toml" "$@" &
   run=$!
   trap 'kill $run; wait $run; exit' HUP INT TERM
   wait $run

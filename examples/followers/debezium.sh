@@ -1,5 +1,6 @@
 #!/bin/sh
 # Two PostgreSQL servers, and embedded Debezium, which writes the first's rows to the second.
+# DEBEZIUM=3.6.0.Final chooses another release.
 set -eu
 # shellcheck source=examples/followers/common.sh
 . "$(dirname "$0")/common.sh"
@@ -15,7 +16,7 @@ start_sink() {
 }
 
 set_up() {
-  build debezium
+  build debezium "${DEBEZIUM:+-Ddebezium.version=$DEBEZIUM}"
   start_postgres source "$source_port"
   start_postgres warehouse "$follower_port"
   sql "$source_port" 'CREATE PUBLICATION sink FOR TABLES IN SCHEMA ledgerwatch'
@@ -28,6 +29,14 @@ fault_crash() {
   stop KILL sink
   await slot_is f
   start_sink
+}
+
+# As in a deployment, the sink saves its offset before it ends.
+fault_restart() {
+  stop TERM sink
+  await slot_is f
+  start_sink
+  await slot_is t
 }
 
 # While the sink is down, someone frees WAL by moving its slot, and deletes its saved offset.

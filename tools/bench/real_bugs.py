@@ -72,7 +72,10 @@ class Hunt:
     def results(self) -> list[Result]:
         path = self.folder / "campaign" / "results.jsonl"
         lines = path.read_text().split("\n")[:-1] if path.exists() else []
-        return [json.loads(line) for line in lines]
+        results = [json.loads(line) for line in lines]
+        # A run that had failed when its campaign was stopped has no time of its own.
+        latest = max((result["at_millis"] for result in results), default=0)
+        return [result | {"at_millis": result["at_millis"] or latest} for result in results]
 
     def minutes(self) -> float:
         return max((result["at_millis"] for result in self.results()), default=0) / 60_000

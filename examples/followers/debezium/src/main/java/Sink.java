@@ -1,6 +1,8 @@
 import io.debezium.embedded.Connect;
 import io.debezium.engine.ChangeEvent;
 import io.debezium.engine.DebeziumEngine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -30,6 +32,7 @@ public final class Sink {
     settings.put("publication.name", "sink");
     settings.put("snapshot.mode", "no_data");
     settings.put("tombstones.on.delete", "false");
+    settings.put("provide.transaction.metadata", "true");
     settings.put("poll.interval.ms", "20");
     settings.put("offset.storage.file.filename", arguments[2]);
     settings.put("offset.flush.interval.ms", "3000");
@@ -41,13 +44,24 @@ public final class Sink {
                 .notifying(
                     (events, committer) -> {
                       for (ChangeEvent<SourceRecord, SourceRecord> event : events) {
-                        write(target, (Struct) event.value().value());
+                        if (!event.destination().equals("sink.transaction")) {
+                          write(target, (Struct) event.value().value());
+                        }
                         committer.markProcessed(event);
                       }
                       committer.markBatchFinished();
                     })
                 .build()) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> close(engine)));
       engine.run();
+    }
+  }
+
+  private static void close(DebeziumEngine<?> engine) {
+    try {
+      engine.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
