@@ -92,7 +92,7 @@ record NodeSettings(
       throw new IllegalArgumentException(
           "load.shared_limits needs serializable transactions, which a group with several primaries does not give");
     }
-    Release lowest = product().either(new Release(10, 11, 0), new Release(8, 4, 0));
+    Release lowest = product().lowest();
     JournalVariant.advising(
         () -> Release.in(get("version")).ifPresent(release -> release.require(lowest, endpoint)));
     List<String> wrong =

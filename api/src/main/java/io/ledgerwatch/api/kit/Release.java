@@ -50,9 +50,14 @@ public record Release(int major, int minor, int patch) {
   public void require(Release lowest, String who) {
     if (isBelow(lowest)) {
       throw new IllegalArgumentException(
-          "%s is release %s, and Ledgerwatch needs %d.%d or later"
-              .formatted(who, this, lowest.major, lowest.minor));
+          "%s is release %s, and Ledgerwatch needs %s or later"
+              .formatted(who, this, lowest.shortest()));
     }
+  }
+
+  /** With no last part if that is 0, as in "8.4". */
+  public String shortest() {
+    return patch == 0 ? major + "." + minor : toString();
   }
 
   @Override

@@ -32,8 +32,8 @@ public final class IngredientChecks {
                         Adapters.asking("store", () -> support(store).release(store.settings()))));
         if (release.orElseThrow().isBelow(one.leastRelease())) {
           throw new UsageException(
-              "ingredients.use: \"%s\" needs release %d.%d or later"
-                  .formatted(one.name(), one.leastRelease().major(), one.leastRelease().minor()));
+              "ingredients.use: \"%s\" needs release %s or later"
+                  .formatted(one.name(), one.leastRelease().shortest()));
         }
       }
     }

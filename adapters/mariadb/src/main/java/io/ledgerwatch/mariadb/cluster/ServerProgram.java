@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.api.kit.Release;
-import io.ledgerwatch.jdbc.JournalVariant;
 import io.ledgerwatch.mariadb.server.MariaOptions;
 import io.ledgerwatch.mariadb.server.Product;
 import java.io.IOException;
@@ -16,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The server of a throwaway cluster, and the tools that came with it. */
@@ -71,12 +69,9 @@ record ServerProgram(Path server) {
 
   /** An older MySQL would only stop at an option that it does not know. */
   private static ServerProgram checked(MariaOptions options, Path server) {
-    Optional<Release> release =
-        options.product() == Product.MYSQL ? Release.in(version(server)) : Optional.empty();
-    if (release.isPresent() && JournalVariant.isOn(options.all())) {
-      release.get().require(new Release(8, 0, 26), server.toString());
-    } else if (release.isPresent()) {
-      JournalVariant.advising(() -> release.get().require(new Release(8, 4, 0), server.toString()));
+    if (options.product() == Product.MYSQL) {
+      Release.in(version(server))
+          .ifPresent(release -> release.require(Product.MYSQL.lowest(), server.toString()));
     }
     return new ServerProgram(server);
   }

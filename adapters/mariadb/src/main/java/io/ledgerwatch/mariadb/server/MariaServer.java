@@ -55,7 +55,7 @@ public record MariaServer(
         idle_transaction_timeout = 0, idle_readonly_transaction_timeout = 0,
         idle_write_transaction_timeout = 0, max_session_mem_used = 9223372036854775807,
         tmp_disk_table_size = 18446744073709551615, sql_buffer_result = OFF */
-        /*!80400 , max_execution_time = 0, sql_buffer_result = OFF */"""
+        /*!80026 , max_execution_time = 0, sql_buffer_result = OFF */"""
               .formatted(SQL_MODE),
           "SET SESSION TRANSACTION READ WRITE");
 

@@ -1,6 +1,7 @@
 package io.ledgerwatch.mariadb.server;
 
 import io.ledgerwatch.api.kit.Options;
+import io.ledgerwatch.api.kit.Release;
 import java.util.List;
 import java.util.Locale;
 
@@ -36,6 +37,11 @@ public enum Product {
   /** The one of two things that is for this product. */
   public <T> T either(T onMariadb, T onMysql) {
     return this == MARIADB ? onMariadb : onMysql;
+  }
+
+  /** The oldest release whose binlog is read. MySQL's statements had other names before. */
+  public Release lowest() {
+    return either(new Release(10, 11, 0), new Release(8, 0, 26));
   }
 
   public String statusTable() {
