@@ -1,5 +1,6 @@
 package io.ledgerwatch.audit.search;
 
+import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Piece;
@@ -134,6 +135,31 @@ public final class RowSearch {
     // Borrowed changes do not show that the copy was right, so the last check of it stays.
     return Stream.concat(Stream.of(first), seen.subList(Math.max(1, next - 3), end).stream())
         .toList();
+  }
+
+  /**
+   * One row's changes, with the middle of each long run merged into one. In a run each change
+   * begins with the value that the last one left, so only its ends can show the row to be wrong.
+   */
+  public static Changes condensed(Changes all) {
+    Changes few = new Changes(4);
+    for (int first = 0, last = 0; first < all.size(); first = ++last) {
+      while (last + 1 < all.size() && all.before().same(last + 1, all.after(), last)) {
+        last++;
+      }
+      few.add(all, first);
+      if (last - first > 1) {
+        few.add(
+            all.versions().get(last - 1),
+            all.keys().get(first),
+            all.after().get(first),
+            all.before().get(last));
+      }
+      if (last > first) {
+        few.add(all, last);
+      }
+    }
+    return few;
   }
 
   /** The first rows of a piece of the opening snapshot that lack their opening balances. */

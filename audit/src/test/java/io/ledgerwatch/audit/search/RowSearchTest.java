@@ -2,6 +2,9 @@ package io.ledgerwatch.audit.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.exhibit.RowExhibit;
 import io.ledgerwatch.audit.exhibit.RowExhibit.Observation;
 import io.ledgerwatch.audit.exhibit.RowExhibit.Source;
@@ -9,6 +12,7 @@ import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.audit.workload.Bank;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -46,5 +50,19 @@ class RowSearchTest {
 
   private static Observation seen(Source source, String copy, long position, int balance) {
     return new Observation(source, copy, position, true, Integer.toString(balance));
+  }
+
+  @Test
+  void aLongHistoryOfOneRowIsCondensedToTheEndsOfItsRuns() {
+    Changes all = new Changes(8);
+    for (int version = 1; version <= 100; version++) {
+      int damage = version > 60 ? 1000 : 0;
+      all.add(version, 4, Decimal.bytes(damage + version - 1), Decimal.bytes(damage + version));
+    }
+
+    assertThat(RowSearch.changes(new Capture(List.of(), List.of(RowSearch.condensed(all)))))
+        .map(change -> change.own() + ": " + change.before() + " " + change.after())
+        .containsExactly(
+            "1: 0 1", "59: 1 59", "60: 59 60", "61: 1060 1061", "99: 1061 1099", "100: 1099 1100");
   }
 }

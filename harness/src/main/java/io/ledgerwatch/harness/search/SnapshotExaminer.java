@@ -375,8 +375,7 @@ final class SnapshotExaminer {
     RowSearch.Scale scale = windows.scale(copy);
     long position = windows.position(base.window);
     return Futures.all(
-            List.of(
-                was, auditors.captured(base.history, range), auditors.captured(snapshot, range)))
+            List.of(was, history(base.history, range), auditors.captured(snapshot, range)))
         .thenApplyAsync(
             raw ->
                 RowSearch.wrongRows(
@@ -388,5 +387,24 @@ final class SnapshotExaminer {
                     end.own(copy),
                     MAX_ROWS),
             slowWork);
+  }
+
+  /** One account cannot be cut any further by key, so its history is fetched a piece at a time. */
+  private CompletableFuture<Capture> history(List<Piece> pieces, KeyRange range) {
+    if (range.to() - range.from() > 1) {
+      return auditors.captured(pieces, range);
+    }
+    CompletableFuture<Capture> all = CompletableFuture.completedFuture(new Capture());
+    for (Piece piece : pieces) {
+      all =
+          all.thenCompose(
+              earlier ->
+                  auditors
+                      .captured(List.of(piece), range)
+                      .thenApply(more -> Capture.join(List.of(earlier, more)).changesIn(range))
+                      .thenApply(
+                          both -> new Capture(List.of(), List.of(RowSearch.condensed(both)))));
+    }
+    return all;
   }
 }
