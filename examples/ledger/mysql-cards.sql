@@ -23,7 +23,7 @@ END //
 
 CREATE FUNCTION transfer(request varchar(64), source bigint, target bigint, amount bigint)
 RETURNS boolean MODIFIES SQL DATA
-RETURN pay(request, json_array(source, target), json_array(-amount, amount)) //
+RETURN pay(request, concat('[', source, ',', target, ']'), concat('[', -amount, ',', amount, ']')) //
 
 CREATE FUNCTION place_hold(request varchar(64), wanted bigint, source bigint, rival bigint, asked bigint)
 RETURNS boolean MODIFIES SQL DATA

@@ -67,6 +67,12 @@ class PlanFileTest {
           store = {kind = "etcd", endpoints = ["a:1", "a:1"]} | p.toml:1: store.endpoints: lists a member twice
           store = {kind = "etcd", endpoints = ["a:1"], settings = {a = 1}} | p.toml:1: store.settings: are for a throwaway cluster
           [[followers]];name = "primary";kind = "etcd";endpoints = ["a:1"] | p.toml:2: followers[0].name: another copy
+          load.legs = 9                 | p.toml:1: load.legs: expected a whole number from 2 to 8
+          bank = {accounts = 11, currencies = 3};load.legs = 4 | p.toml:1: bank.accounts: expected at least load.legs times
+          load = {fee = 1, legs = 3}    | p.toml:1: load.fee: is a third leg in one currency
+          load.holds = 0.001            | p.toml:1: load.holds: expected 0, or a share
+          load.shared_limits = true     | p.toml:1: load.shared_limits: needs load.holds
+          store.history = false;load = {holds = 1, shared_limits = true} | p.toml:2: load.shared_limits: needs store.history
           load.repeat = 0.1             | p.toml:1: load.repeat: needs load.style = "custom"
           load.fee_accounts = 2         | p.toml:1: load.fee_accounts: needs load.fee
           bank.accounts = 3;load = {fee = 1, fee_accounts = 4} | p.toml:2: load.fee_accounts: expected a whole number from 1 to 3
