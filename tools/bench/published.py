@@ -131,7 +131,9 @@ BUGS = [
         (".*-the-past",),
         control_keys=("ingredients.use=['compact', 'read-before-and-after']",),
     ),
-    Bug("debezium-restart", ""),
+    Bug(
+        "debezium-restart", "debezium-3.6.0", failure="missing-.*one copy", control="debezium-3.7.1"
+    ),
     Bug(
         "pg-long-fork",
         "postgresql-18.6",

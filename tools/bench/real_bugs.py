@@ -20,6 +20,7 @@ from published import BUGS, STORES, Bug
 RATE = 500
 SEEDS = 5_000
 CONTROL_RUNS = 2
+PIPELINES = Path("examples/followers")
 
 Result = dict[str, Any]
 
@@ -34,15 +35,21 @@ class Hunt:
         self.rows: dict[str, str] = {}
         self.tried: set[tuple[str, str]] = set()
         first = random.randrange(1, 10**9)
-        store = bugs[0].release.partition("-")[0]
+        self.release = bugs[0].release
         folder.mkdir(parents=True)
-        (folder / "plan.toml").write_text(f'load.rate = {RATE}\nstore.kind = "{store}"\n')
+        (folder / "plan.toml").write_text(self.plan())
         self.arguments = [
             *("campaign", folder / "plan.toml", "--resume", "--out", folder / "campaign"),
             f"--seeds={first}..{first + SEEDS}",
             *self.sets(bugs[0].release, bugs[0].plan),
             *([f"--jobs={options.jobs}"] if options.jobs else []),
         ]
+
+    def plan(self) -> str:
+        return f'load.rate = {RATE}\nstore.kind = "{self.release.partition("-")[0]}"\n'
+
+    def command(self, arguments: tuple[Any, ...]) -> list[Any]:
+        return [self.options.program, *arguments]
 
     def run(self) -> dict[str, str]:
         """The campaign rests during a proof, whose time does not count."""
@@ -140,11 +147,38 @@ class Hunt:
     def start(self, *arguments: Any, stdout: int | None = None) -> subprocess.Popen[bytes]:
         with open(self.folder / "log", "a") as log:
             return subprocess.Popen(
-                ["taskset", "-c", self.options.cores, self.options.program, *arguments],
+                ["taskset", "-c", self.options.cores, *self.command(arguments)],
                 stdin=subprocess.DEVNULL,
                 stdout=stdout or log,
                 stderr=log,
             )
+
+
+class PipelineHunt(Hunt):
+    """A connector is no part of a throwaway cluster, so an example's script and plan supply it."""
+
+    def plan(self) -> str:
+        return (PIPELINES / "debezium-campaign.toml").read_text()
+
+    def sets(self, release: str, keys: tuple[str, ...]) -> list[str]:
+        return []
+
+    def command(self, arguments: tuple[Any, ...]) -> list[Any]:
+        return [
+            "env",
+            f"PROGRAM={Path(self.options.program).resolve()}",
+            f"DEBEZIUM={self.release.partition('-')[2]}.Final",
+            f"VERB={arguments[0]}",
+            *("sh", PIPELINES / "debezium.sh", *arguments[1:]),
+        ]
+
+    def proof(self, bug: Bug, result: Result) -> str:
+        """The seed's whole plan must pass on the control."""
+        plan = self.folder / "campaign" / f"{result['name']}.toml"
+        self.release = bug.control
+        status = self.start("run", plan, "--out", self.folder / f"control-{result['name']}").wait()
+        self.release = bug.release
+        return "not shrunk" if status == 0 else ""
 
 
 def parse(arguments: list[str]) -> argparse.Namespace:
@@ -184,12 +218,12 @@ def main(arguments: list[str]) -> int:
     chosen = [bug for bug in BUGS if any(fnmatch(bug.name, one) for one in options.patterns)]
     out = options.out or Path(tempfile.mkdtemp(prefix="ledgerwatch-real-bugs-"))
     print(f"the campaigns are in {out}", file=sys.stderr)
-    rows = {bug.name: "no | | no campaign looks for it" for bug in chosen}
+    rows: dict[str, str] = {}
     for (release, _), group in groupby(sorted(chosen, key=campaign_of), campaign_of):
         bugs = list(group)
         try:
-            if release:
-                rows |= Hunt(bugs, out / bugs[0].name, options).run()
+            hunt = PipelineHunt if release.startswith("debezium") else Hunt
+            rows |= hunt(bugs, out / bugs[0].name, options).run()
         except subprocess.CalledProcessError as failure:
             rows |= {bug.name: f"no | | {failure.cmd[-1]} was not installed" for bug in bugs}
     print("| bug | release | found | minutes | the shrunk plan has |\n|---|---|---|---|---|")

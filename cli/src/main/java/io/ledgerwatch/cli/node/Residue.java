@@ -25,7 +25,7 @@ final class Residue {
   private static final Pattern SHARED_THREADS =
       Pattern.compile(
           "(ForkJoinPool.commonPool|CompletableFutureDelayScheduler|process reaper|Cleaner"
-              + "|Attach Listener|globalEventExecutor|PostgreSQL-JDBC-|MariaDb-timeout"
+              + "|Attach Listener|globalEventExecutor|PostgreSQL-JDBC-|MariaDb-timeout|BufferPoolPruner"
               + "|spools-|starter-|warm-output-).*");
 
   /** Code, the kernel's devices, and the pipes to children. */
