@@ -32,7 +32,7 @@ class BundledIngredientsIT {
             "mysql.toml",
             "store.options.two_phase=true",
             "duration=6s",
-            "load.rate=0",
+            "load.rate=max",
             "pass.min_load=0",
             kill)) {
       assertThat(run.expectPass().at("/transfers/were_unknown").asLong()).isPositive();
