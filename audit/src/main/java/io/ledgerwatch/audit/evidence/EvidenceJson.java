@@ -43,7 +43,7 @@ public final class EvidenceJson {
           .add(CopyStateMismatch.class, "skipped", List.of())
           .add(CopyStateMismatch.class, "weighing", null)
           .add(RowExhibit.class, "readBy", null)
-          .add(RowExhibit.class, "lender", null)
+          .add(RowExhibit.class, "lender", null).add(RowExhibit.class, "unlisted", null)
           .add(Exhibit.Slot.class, "wentBack", false)
           .add(Exhibit.Slot.class, "mayHaveTakenItAlone", false)
           .add(StepExhibit.class, "held", null)

@@ -1,5 +1,6 @@
 package io.ledgerwatch.audit.exhibit;
 
+import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.Finding;
 import java.util.List;
 import java.util.Objects;
@@ -14,21 +15,26 @@ import org.jspecify.annotations.Nullable;
  *     that came after the row was first read wrong, or {@link Finding#UNBOUNDED}. Otherwise null,
  *     as when an older release stored it
  * @param lender for a borrower, the member in whose history it was read, if one was chosen
+ * @param unlisted a transfer that the copy's slots hold and its history lacks, and each of whose
+ *     accounts changed with no commit by just its leg; null if none was found
  */
 public record RowExhibit(
     String copy,
     long key,
     List<Observation> observations,
     @Nullable Long readBy,
-    @Nullable String lender)
-    implements Exhibit {
+    @Nullable String lender, @Nullable Transfer unlisted) implements Exhibit {
   public RowExhibit(String copy, long key, List<Observation> observations, @Nullable Long readBy) {
-    this(copy, key, observations, readBy, null);
+    this(copy, key, observations, readBy, null, null);
   }
 
   public RowExhibit lentBy(String member) {
-    return new RowExhibit(copy, key, observations, readBy, member);
-  }
+    return new RowExhibit(copy, key, observations, readBy, member, unlisted);
+}
+
+public RowExhibit changedBy(Transfer transfer) {
+  return new RowExhibit(copy, key, observations, readBy, lender, transfer);
+}
 
   public RowExhibit(String copy, long key, List<Observation> observations) {
     this(copy, key, observations, null);
@@ -36,14 +42,14 @@ public record RowExhibit(
 
   public RowExhibit with(List<Observation> later) {
     return new RowExhibit(
-        copy, key, Stream.concat(observations.stream(), later.stream()).toList(), readBy, lender);
+        copy, key, Stream.concat(observations.stream(), later.stream()).toList(), readBy, lender, unlisted);
   }
 
   @Override
   public Exhibit boundedBy(long position) {
     return readBy == null
         ? this
-        : new RowExhibit(copy, key, observations, Exhibit.bound(readBy, position), lender);
+        : new RowExhibit(copy, key, observations, Exhibit.bound(readBy, position), lender, unlisted);
   }
 
   /** Whether it was still wrong when the copy's wrong reads had ended. */
@@ -68,7 +74,7 @@ public record RowExhibit(
                         && !Objects.equals(
                             observations.get(i).value(), observations.get(i - 1).value()));
     boolean waited = observations.stream().anyMatch(one -> one.source() == Source.LATER_READ);
-    return (replaced ? 1000 : 0)
+    return (unlisted == null ? 0 : 10_000) + (replaced ? 1000 : 0)
         + (waited ? 100 : 0)
         + (readBy == null || readBy == Finding.UNBOUNDED ? 0 : 1)
         + observations.stream().dropWhile(one -> one.source() != Source.READ).count();

@@ -1,5 +1,6 @@
 package io.ledgerwatch.audit.judge;
 
+import java.util.Optional;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
@@ -39,7 +40,9 @@ final class Writeup {
     SearchExtent coverage = entry.coverage;
     List<Event> group = entry.events();
     Event cause = entry.cause();
-    Anomaly anomaly = StandIns.takenOut(cause, setting, coverage);
+    Anomaly shown = StandIns.takenOut(cause, setting, coverage);
+Optional<Anomaly> unlisted = UnlistedRule.of(setting, cause, shown);
+Anomaly anomaly = unlisted.orElse(shown);
     List<String> copies = setting.copies().stream().filter(entry::isShownOn).toList();
     boolean bySlots = anomaly.lost() != null;
     List<String> uncovered =
@@ -124,18 +127,17 @@ final class Writeup {
             ? 0
             : Math.min(Math.min(beforeASwap, knownRight), LossRule.keptAtLeast(cause.exhibit())),
         unbounded ? Finding.UNBOUNDED : anomaly.badAt(),
-        bySlots && anomaly.kind() == Kind.LOST_HISTORY ? 1 : count(setting, group, anomaly.kind()),
-        cause.anomalies().stream()
-            .flatMap(one -> one.transfers().stream())
+        (bySlots && anomaly.kind() == Kind.LOST_HISTORY) || unlisted.isPresent() ? 1 : count(setting, group, anomaly.kind()),
+        Stream.concat(unlisted.stream(), cause.anomalies().stream()).flatMap(one -> one.transfers().stream())
             .distinct()
             .limit(MAX_LISTED)
             .toList(),
-        accounts(setting, cause),
+        unlisted.isPresent() ? List.of() : accounts(setting, cause),
         filing.steps(),
         earliest(group.stream().flatMap(event -> event.filings().stream()).map(Filing::reportedAt)),
         earliest(
             (commit == null
-                    ? group.stream().filter(event -> event.anomaly().kind() == anomaly.kind())
+                    ? group.stream().filter(event -> event.anomaly().kind() == shown.kind())
                     : Stream.of(cause))
                 .flatMap(event -> event.filings().stream())
                 .map(Filing::namedAt)),

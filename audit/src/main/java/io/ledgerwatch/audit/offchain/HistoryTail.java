@@ -1,5 +1,6 @@
 package io.ledgerwatch.audit.offchain;
 
+import org.jspecify.annotations.Nullable;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Kind;
@@ -133,7 +134,20 @@ public record HistoryTail(List<Exhibit.Change> changes) {
     return positions;
   }
 
-  /** Whether its first heartbeat, if it has any, replaced this one. */
+  /**
+ * The transfers that some slots hold now or have held in this stretch, and whose receipts no change
+ * here wrote. Most are simply older than the stretch.
+ */
+public List<Transfer> unlisted(Map<Long, String> slotsNow) {
+  Map<TransferId, Long> listed = receipts();
+  return Stream.concat(
+          changes.stream().flatMap(change -> transfer(change.key(), change.before()).stream()),
+          new TreeMap<>(slotsNow).entrySet().stream().flatMap(slot -> transfer(slot.getKey(), slot.getValue()).stream()))
+      .filter(one -> !listed.containsKey(TransferId.of(one)))
+      .toList();
+}
+
+/** Whether its first heartbeat, if it has any, replaced this one. */
   public boolean goesOnFrom(Heartbeat heartbeat) {
     return changes.stream()
         .filter(change -> change.key() == Heartbeat.KEY)
@@ -197,8 +211,10 @@ public record HistoryTail(List<Exhibit.Change> changes) {
   }
 
   private static Optional<Transfer> transfer(Exhibit.Change change) {
-    return Optional.ofNullable(Text.receipt(change.key(), change.after()))
-        .filter(receipt -> !receipt.fences())
-        .map(receipt -> Transfer.unknown(Streams.ofSlotKey(change.key()), receipt));
+    return transfer(change.key(), change.after());
+}
+
+private static Optional<Transfer> transfer(long key, @Nullable String value) {
+return Optional.ofNullable(Text.receipt(key, value)).filter(receipt -> !receipt.fences()).map(receipt -> Transfer.unknown(Streams.ofSlotKey(key), receipt));
   }
 }
