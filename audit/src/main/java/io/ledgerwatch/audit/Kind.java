@@ -23,7 +23,7 @@ public enum Kind {
   WRONG_AMOUNT("a balance moved by another amount than its receipt says"),
   WRONG_BALANCE("the rows read at the commit are not what it should have left"),
   UNLISTED_COMMIT("a transfer is applied, and the history lacks its commit"),
-DAMAGED_ROW("a stored row changed, and no commit changed it"),
+  DAMAGED_ROW("a stored row changed, and no commit changed it"),
   UNDONE_COMMIT("a committed row later went back to what it held before the commit"),
   WRONG_READ("a read gave an answer that the store itself contradicts"),
   DISPUTED_OUTCOME("the store told a worker one outcome, and the transfer's slot shows another"),

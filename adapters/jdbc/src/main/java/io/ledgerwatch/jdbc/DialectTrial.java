@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 record DialectTrial(JdbcServer writer, JournalTables tables, Journal runs) {
   private static final int TURNS = 6;
 
-  /** Makes the run's tables, leaves them empty, and gives all that is amiss. */
+  /** Makes the run's tables, leaves them ready for a run, and gives all that is amiss. */
   Set<String> run() {
     Set<String> faults = new LinkedHashSet<>();
     Set<String> made = new HashSet<>();
@@ -50,7 +50,11 @@ record DialectTrial(JdbcServer writer, JournalTables tables, Journal runs) {
           "a read of " + journal() + " beside an open transaction failed",
           this::requireNoUncommittedRow);
     }
-    if (made.containsAll(JournalTables.DATA)) {
+    if (made.containsAll(JournalTables.DATA)
+        && tries(
+            faults,
+            "the first cut failed",
+            () -> writer.write(JdbcServer.USUAL, tables.cuts()::begin))) {
       tries(
           faults,
           "a trial write to the run's new tables failed",
@@ -71,7 +75,7 @@ record DialectTrial(JdbcServer writer, JournalTables tables, Journal runs) {
     }
     if (!writer.call(JdbcServer.USUAL, this::bodies).equals(turns)) {
       throw new IllegalArgumentException(
-          "the dialect's journal_id must give each new row a higher id than all earlier rows, whichever session inserts it; use a sequence with no cache");
+          "the dialect's journal_id must give each new row a higher id than all earlier rows, whichever session inserts it; use a sequence with no cache, or else set ids_by_clock");
     }
   }
 
@@ -123,7 +127,7 @@ record DialectTrial(JdbcServer writer, JournalTables tables, Journal runs) {
       writes.write(connection, table.key(0), largest, smallest);
       writes.write(connection, table.key(0), smallest, null);
     }
-    tables.cuts().begin(connection);
+
     runs.append(connection, List.of());
     tables.cuts().cut(connection, runs, List.of());
     connection.rollback();

@@ -4,11 +4,22 @@ import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 
 /** A journal in which each transaction inserts one row of its own. That takes no trigger. */
-record InsertedJournal(JournalTables tables, boolean hasGate) implements Journal {
+final class InsertedJournal implements Journal {
+  private final JournalTables tables;
+  private final boolean hasGate;
+  private final MachineClock clock;
+
+  InsertedJournal(JournalTables tables, boolean hasGate) {
+    this.tables = tables;
+    this.hasGate = hasGate;
+    clock = new MachineClock(tables);
+  }
+
   private record Entry(long id, String body) {}
 
   @Override
@@ -18,7 +29,15 @@ record InsertedJournal(JournalTables tables, boolean hasGate) implements Journal
   }
 
   void insert(Connection connection, String body) throws SQLException {
-    Sql.update(connection, "INSERT INTO " + name() + " (body) VALUES (?)", body);
+    if (tables.dialect().isSet("ids_by_clock")) {
+      Sql.update(
+          connection,
+          "INSERT INTO " + name() + " (id, body) VALUES (?, ?)",
+          clock.nextId(connection),
+          body);
+    } else {
+      Sql.update(connection, "INSERT INTO " + name() + " (body) VALUES (?)", body);
+    }
   }
 
   /**
@@ -39,8 +58,9 @@ record InsertedJournal(JournalTables tables, boolean hasGate) implements Journal
         delete.setLong(1, entry.id);
         delete.addBatch();
       }
-      if (!entries.isEmpty()) { // Some drivers refuse an empty batch.
-        delete.executeBatch();
+      // Some drivers refuse an empty batch.
+      if (!entries.isEmpty() && Arrays.stream(delete.executeBatch()).anyMatch(rows -> rows == 0)) {
+        throw new SQLException("a read of " + name() + " gave a row that is no longer there");
       }
     }
     return entries.stream().map(Entry::body).toList();

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -185,10 +186,15 @@ public final class JournalStore extends ForwardingStore implements Pins {
     cluster.close();
   }
 
-  /** The journal is replicated like any table, so no failover or restart replaces a history. */
+  /**
+   * The journal is replicated like any table, so no failover or restart replaces a history. A
+   * writer that becomes a reader legally goes back to its last cut, and so begins a new life.
+   */
   private CopyState stateOf(JdbcServer server, Connection connection) throws SQLException {
-    String life = server.balances() ? "" : server.ask(connection, "life");
-    String tail = life.isEmpty() ? "" : life + " " + server.term(connection).orElse(-1);
+    String start = server.balances() ? "" : server.ask(connection, "life");
+    OptionalLong term = start.isEmpty() ? OptionalLong.empty() : server.term(connection);
+    String life = term.isPresent() ? start + " writing" : start;
+    String tail = life.isEmpty() ? "" : life + " " + term.orElse(-1);
     return new CopyState(
             life, tail, JournalTables.JOURNAL, cuts.extent(connection).start(), server.mayGoBack())
         .begunAt(0);

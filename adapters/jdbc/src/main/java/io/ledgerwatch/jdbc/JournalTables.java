@@ -130,8 +130,7 @@ public final class JournalTables implements Dialect {
           default -> "id %s, body %s NOT NULL".formatted(number, dialect.text("text_type"));
         };
     return "CREATE TABLE %s (%s, %s) %s"
-        .formatted(
-            name(table), columns, dialect.text("primary_key"), dialect.text("table_options"));
+        .formatted(name(table), columns, dialect.text("primary_key"), spelled("table_options"));
   }
 
   /** A value as a statement's parameter. */

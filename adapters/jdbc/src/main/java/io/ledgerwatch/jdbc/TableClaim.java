@@ -13,7 +13,8 @@ import java.util.UUID;
 /**
  * Makes, holds and removes a run's tables. They count as Ledgerwatch's only beside the table {@code
  * ledgerwatch_owner}, which is made first and dropped last. Its row 0 stands from a claim to its
- * release, so of two runs only one can hold the tables. It has a row 1 if a run made the schema.
+ * release, so of two runs only one can hold the tables. It has a row 1 if a run made the schema,
+ * and a row 2 for a {@link MachineClock}.
  */
 final class TableClaim {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
@@ -46,6 +47,9 @@ final class TableClaim {
     hold(holder);
     try {
       dropData();
+      if (tables.dialect().isSet("ids_by_clock")) {
+        writer.write(JdbcServer.SLOW, new MachineClock(tables)::claim);
+      }
       faults.addAll(new DialectTrial(writer, tables, cluster.journal()).run());
       if (faults.isEmpty()) {
         open(holder + " ready");
@@ -65,10 +69,8 @@ final class TableClaim {
   private void open(String holder) {
     writer.write(
         JdbcServer.SLOW,
-        connection -> {
-          tables.cuts().begin(connection);
-          Sql.update(connection, "UPDATE " + owner + " SET body = ? WHERE id = 0", holder);
-        });
+        connection ->
+            Sql.update(connection, "UPDATE " + owner + " SET body = ? WHERE id = 0", holder));
     cluster.servers().forEach(server -> awaitOn(server, holder));
   }
 

@@ -162,6 +162,21 @@ class OtherDatabaseTest {
   }
 
   @Test
+  void idsByTheClockAreDrawnOnlyOnTheMachineThatMadeTheClaim() throws Exception {
+    StoreSettings settings = settings("journal_id = BIGINT\nids_by_clock = true");
+    adapter.claim(settings, NEEDS);
+    try (Store here = adapter.open(settings);
+        Store elsewhere = adapter.open(settings)) {
+      assertThat(here.commit(insert(0, "1")).join().status(0)).isEqualTo(Commits.Status.COMMITTED);
+      Sql.execute(administrator, "UPDATE bank.ledgerwatch_owner SET body = 'another' WHERE id = 2");
+      assertThat(elsewhere.commit(insert(1, "1")).join().errors())
+          .singleElement()
+          .asString()
+          .contains("only the machine that began the run");
+    }
+  }
+
+  @Test
   void aWriteThatTheDatabaseRejectsIsRefusedWithItsReason() throws Exception {
     StoreSettings settings = settings("");
     adapter.claim(settings, NEEDS);

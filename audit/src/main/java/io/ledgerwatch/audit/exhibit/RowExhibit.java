@@ -1,7 +1,7 @@
 package io.ledgerwatch.audit.exhibit;
 
-import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.Finding;
+import io.ledgerwatch.audit.Transfer;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -23,18 +23,20 @@ public record RowExhibit(
     long key,
     List<Observation> observations,
     @Nullable Long readBy,
-    @Nullable String lender, @Nullable Transfer unlisted) implements Exhibit {
+    @Nullable String lender,
+    @Nullable Transfer unlisted)
+    implements Exhibit {
   public RowExhibit(String copy, long key, List<Observation> observations, @Nullable Long readBy) {
     this(copy, key, observations, readBy, null, null);
   }
 
   public RowExhibit lentBy(String member) {
     return new RowExhibit(copy, key, observations, readBy, member, unlisted);
-}
+  }
 
-public RowExhibit changedBy(Transfer transfer) {
-  return new RowExhibit(copy, key, observations, readBy, lender, transfer);
-}
+  public RowExhibit changedBy(Transfer transfer) {
+    return new RowExhibit(copy, key, observations, readBy, lender, transfer);
+  }
 
   public RowExhibit(String copy, long key, List<Observation> observations) {
     this(copy, key, observations, null);
@@ -42,14 +44,20 @@ public RowExhibit changedBy(Transfer transfer) {
 
   public RowExhibit with(List<Observation> later) {
     return new RowExhibit(
-        copy, key, Stream.concat(observations.stream(), later.stream()).toList(), readBy, lender, unlisted);
+        copy,
+        key,
+        Stream.concat(observations.stream(), later.stream()).toList(),
+        readBy,
+        lender,
+        unlisted);
   }
 
   @Override
   public Exhibit boundedBy(long position) {
     return readBy == null
         ? this
-        : new RowExhibit(copy, key, observations, Exhibit.bound(readBy, position), lender, unlisted);
+        : new RowExhibit(
+            copy, key, observations, Exhibit.bound(readBy, position), lender, unlisted);
   }
 
   /** Whether it was still wrong when the copy's wrong reads had ended. */
@@ -74,7 +82,8 @@ public RowExhibit changedBy(Transfer transfer) {
                         && !Objects.equals(
                             observations.get(i).value(), observations.get(i - 1).value()));
     boolean waited = observations.stream().anyMatch(one -> one.source() == Source.LATER_READ);
-    return (unlisted == null ? 0 : 10_000) + (replaced ? 1000 : 0)
+    return (unlisted == null ? 0 : 10_000)
+        + (replaced ? 1000 : 0)
         + (waited ? 100 : 0)
         + (readBy == null || readBy == Finding.UNBOUNDED ? 0 : 1)
         + observations.stream().dropWhile(one -> one.source() != Source.READ).count();

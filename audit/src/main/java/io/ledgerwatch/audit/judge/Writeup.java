@@ -1,6 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import java.util.Optional;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -41,8 +41,8 @@ final class Writeup {
     List<Event> group = entry.events();
     Event cause = entry.cause();
     Anomaly shown = StandIns.takenOut(cause, setting, coverage);
-Optional<Anomaly> unlisted = UnlistedRule.of(setting, cause, shown);
-Anomaly anomaly = unlisted.orElse(shown);
+    Optional<Anomaly> unlisted = UnlistedRule.of(setting, cause, shown);
+    Anomaly anomaly = unlisted.orElse(shown);
     List<String> copies = setting.copies().stream().filter(entry::isShownOn).toList();
     boolean bySlots = anomaly.lost() != null;
     List<String> uncovered =
@@ -127,8 +127,11 @@ Anomaly anomaly = unlisted.orElse(shown);
             ? 0
             : Math.min(Math.min(beforeASwap, knownRight), LossRule.keptAtLeast(cause.exhibit())),
         unbounded ? Finding.UNBOUNDED : anomaly.badAt(),
-        (bySlots && anomaly.kind() == Kind.LOST_HISTORY) || unlisted.isPresent() ? 1 : count(setting, group, anomaly.kind()),
-        Stream.concat(unlisted.stream(), cause.anomalies().stream()).flatMap(one -> one.transfers().stream())
+        (bySlots && anomaly.kind() == Kind.LOST_HISTORY) || unlisted.isPresent()
+            ? 1
+            : count(setting, group, anomaly.kind()),
+        Stream.concat(unlisted.stream(), cause.anomalies().stream())
+            .flatMap(one -> one.transfers().stream())
             .distinct()
             .limit(MAX_LISTED)
             .toList(),

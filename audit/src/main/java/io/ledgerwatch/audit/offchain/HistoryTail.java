@@ -1,6 +1,5 @@
 package io.ledgerwatch.audit.offchain;
 
-import org.jspecify.annotations.Nullable;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Kind;
@@ -30,6 +29,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A copy's own history from some heartbeat to its end, in order. */
 public record HistoryTail(List<Exhibit.Change> changes) {
@@ -135,19 +135,21 @@ public record HistoryTail(List<Exhibit.Change> changes) {
   }
 
   /**
- * The transfers that some slots hold now or have held in this stretch, and whose receipts no change
- * here wrote. Most are simply older than the stretch.
- */
-public List<Transfer> unlisted(Map<Long, String> slotsNow) {
-  Map<TransferId, Long> listed = receipts();
-  return Stream.concat(
-          changes.stream().flatMap(change -> transfer(change.key(), change.before()).stream()),
-          new TreeMap<>(slotsNow).entrySet().stream().flatMap(slot -> transfer(slot.getKey(), slot.getValue()).stream()))
-      .filter(one -> !listed.containsKey(TransferId.of(one)))
-      .toList();
-}
+   * The transfers that some slots hold now or have held in this stretch, and whose receipts no
+   * change here wrote. Most are simply older than the stretch.
+   */
+  public List<Transfer> unlisted(Map<Long, String> slotsNow) {
+    Map<TransferId, Long> listed = receipts();
+    return Stream.concat(
+            changes.stream().flatMap(change -> transfer(change.key(), change.before()).stream()),
+            new TreeMap<>(slotsNow)
+                .entrySet().stream()
+                    .flatMap(slot -> transfer(slot.getKey(), slot.getValue()).stream()))
+        .filter(one -> !listed.containsKey(TransferId.of(one)))
+        .toList();
+  }
 
-/** Whether its first heartbeat, if it has any, replaced this one. */
+  /** Whether its first heartbeat, if it has any, replaced this one. */
   public boolean goesOnFrom(Heartbeat heartbeat) {
     return changes.stream()
         .filter(change -> change.key() == Heartbeat.KEY)
@@ -212,9 +214,11 @@ public List<Transfer> unlisted(Map<Long, String> slotsNow) {
 
   private static Optional<Transfer> transfer(Exhibit.Change change) {
     return transfer(change.key(), change.after());
-}
+  }
 
-private static Optional<Transfer> transfer(long key, @Nullable String value) {
-return Optional.ofNullable(Text.receipt(key, value)).filter(receipt -> !receipt.fences()).map(receipt -> Transfer.unknown(Streams.ofSlotKey(key), receipt));
+  private static Optional<Transfer> transfer(long key, @Nullable String value) {
+    return Optional.ofNullable(Text.receipt(key, value))
+        .filter(receipt -> !receipt.fences())
+        .map(receipt -> Transfer.unknown(Streams.ofSlotKey(key), receipt));
   }
 }

@@ -19,22 +19,28 @@ import org.junit.jupiter.api.Test;
 
 class UnlistedRuleTest {
   private static final Judge JUDGE = new Judge(Court.PLAIN);
-  private static final Transfer FIVE = new Transfer(Court.STREAM, 70, 1, 2, 5, Outcome.UNKNOWN, 0, false);
+  private static final Transfer FIVE =
+      new Transfer(Court.STREAM, 70, 1, 2, 5, Outcome.UNKNOWN, 0, false);
 
   @Test
   void rowsThatMovedByTheLegsOfATransferThatIsNotListedAreThatCommitAndNoDamage() throws Exception {
-    Finding found = finding(row(1, Source.BEFORE, "95").changedBy(FIVE), row(2, Source.BEFORE, "105").changedBy(FIVE));
+    Finding found =
+        finding(
+            row(1, Source.BEFORE, "95").changedBy(FIVE),
+            row(2, Source.BEFORE, "105").changedBy(FIVE));
 
     assertThat(found.kind()).isEqualTo("unlisted-commit");
     assertThat(found.transfers()).containsExactly(FIVE);
     assertThat(found.accounts()).isEmpty();
     assertThat(found.firstBadCommit()).isNull();
-    assertThat(List.of(found.goodThrough(), found.badAt(), found.count())).containsExactly(10L, 29L, 1L);
+    assertThat(List.of(found.goodThrough(), found.badAt(), found.count()))
+        .containsExactly(10L, 29L, 1L);
   }
 
   @Test
   void aRowThatMovedByAnotherAmountStaysDamaged() throws Exception {
-    assertThat(finding(row(1, Source.BEFORE, "105").changedBy(FIVE)).kind()).isEqualTo("damaged-row");
+    assertThat(finding(row(1, Source.BEFORE, "105").changedBy(FIVE)).kind())
+        .isEqualTo("damaged-row");
   }
 
   @Test
@@ -45,13 +51,24 @@ class UnlistedRuleTest {
   }
 
   private static RowExhibit row(long account, Source source, String value) {
-    return new RowExhibit("b", account, List.of(new Observation(Source.CHECKED, "b", 10, true, "100"), new Observation(source, "b", 29, true, value)));
+    return new RowExhibit(
+        "b",
+        account,
+        List.of(
+            new Observation(Source.CHECKED, "b", 10, true, "100"),
+            new Observation(source, "b", 29, true, value)));
   }
 
   /** It must replay from its own evidence. */
   private static Finding finding(RowExhibit... rows) throws Exception {
     SearchExtent extent = SearchExtent.through(Set.copyOf(Court.COPIES), 1000);
-    List<Grouping.Entry> entries = Grouping.entries(JUDGE, Stream.of(rows).map(row -> new Filing(row, Check.TOTAL, Instant.EPOCH, Instant.EPOCH, List.of())).toList(), extent);
+    List<Grouping.Entry> entries =
+        Grouping.entries(
+            JUDGE,
+            Stream.of(rows)
+                .map(row -> new Filing(row, Check.TOTAL, Instant.EPOCH, Instant.EPOCH, List.of()))
+                .toList(),
+            extent);
     assertThat(entries).hasSize(1);
     Evidence saved = Evidence.parse(Evidence.of(Court.PLAIN, extent, entries.get(0)).toJson());
     assertThat(Replay.of(saved).findings()).containsExactly(entries.get(0).finding());

@@ -44,11 +44,11 @@ abstract class JournalOnServers {
   private static final KeyRange ACCOUNTS = KeyRange.table(Keys.ACCOUNTS);
 
   @TempDir static Path folder;
-  private static OrdinaryLogin servers;
+  static OrdinaryLogin servers;
   private static String dialect;
 
   @TempDir Path dir;
-  private Store store;
+  Store store;
   private int heartbeats;
 
   static void start(String bundledDialect) throws Exception {
@@ -236,7 +236,7 @@ abstract class JournalOnServers {
             + "ledgerwatch_owner");
   }
 
-  private void open(Style style) {
+  void open(Style style) {
     open(style, dialect);
   }
 

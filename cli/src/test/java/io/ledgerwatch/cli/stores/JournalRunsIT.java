@@ -1,7 +1,5 @@
 package io.ledgerwatch.cli.stores;
 
-import java.util.List;
-import java.sql.Connection;
 import static io.ledgerwatch.cli.stores.OrdinaryLogin.PRIMARY;
 import static io.ledgerwatch.cli.stores.OrdinaryLogin.REPLICA;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,8 +9,10 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.testing.OtherPostgresql;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -131,22 +131,25 @@ class JournalRunsIT {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"postgresql", "mariadb"})
-void aCommitThatTheJournalLosesIsNamedAndNoBalanceIsCalledWrong(String kind) throws Exception {
-  start(kind, kind);
-  try (Program run = visitor.loadedRun(chosen)) {
-    Map<Long, Long> lost = await().atMost(Duration.ofMinutes(1)).until(() -> loseATransfer(kind), moves -> !moves.isEmpty());
-    run.expect(1);
-    assertThat(visitor.report().get("violations")).as(run.output()).hasSize(1);
-    JsonNode finding = visitor.report().at("/violations/0");
-    assertThat(finding.get("kind").asString()).as(run.output()).isEqualTo("unlisted-commit");
-    assertThat(legs(finding)).isEqualTo(lost);
-    assertThat(finding.get("accounts")).isEmpty();
+  @ValueSource(strings = {"postgresql", "mariadb"})
+  void aCommitThatTheJournalLosesIsNamedAndNoBalanceIsCalledWrong(String kind) throws Exception {
+    start(kind, kind);
+    try (Program run = visitor.loadedRun(chosen)) {
+      Map<Long, Long> lost =
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .until(() -> loseATransfer(kind), moves -> !moves.isEmpty());
+      run.expect(1);
+      assertThat(visitor.report().get("violations")).as(run.output()).hasSize(1);
+      JsonNode finding = visitor.report().at("/violations/0");
+      assertThat(finding.get("kind").asString()).as(run.output()).isEqualTo("unlisted-commit");
+      assertThat(legs(finding)).isEqualTo(lost);
+      assertThat(finding.get("accounts")).isEmpty();
+    }
   }
-}
 
-@Test
-void aThrowawayPostgresql12PassesWithASpellingWhileItsPrimaryIsKilled() throws Exception {
+  @Test
+  void aThrowawayPostgresql12PassesWithASpellingWhileItsPrimaryIsKilled() throws Exception {
     String binary = "store.options.binary=" + OtherPostgresql.bin(12).resolve("postgres");
     try (Run run =
         Run.light(dir, "journal-faults.toml", binary, "ingredients.use=['savepoints', 'vacuum']")) {
@@ -244,21 +247,25 @@ void aThrowawayPostgresql12PassesWithASpellingWhileItsPrimaryIsKilled() throws E
     }
   }
 
-  /** Deletes one from the journal while no heartbeat can cut it, and gives its legs if there was one. */
-private Map<Long, Long> loseATransfer(String kind) throws SQLException {
-  String delete = kind.equals("postgresql")
-     ? "DELETE FROM ledgerwatch.ledgerwatch_journal WHERE xid = (SELECT min(xid) FROM ledgerwatch.ledgerwatch_journal WHERE kind = 0) RETURNING CASE kind WHEN 0 THEN concat_ws(',', row_id, before, after) END"
-     : "DELETE FROM ledgerwatch.journal WHERE body LIKE '%;%;%' ORDER BY id LIMIT 1 RETURNING body";
-  try (Connection connection = servers.connect(PRIMARY)) {
-    connection.setAutoCommit(false);
-    OrdinaryLogin.sql(connection, "SELECT 1 FROM ledgerwatch.marker WHERE id = 0 FOR UPDATE");
-    List<String> rows = OrdinaryLogin.sql(connection, delete);
-    connection.commit();
-    return moves(String.join(";", rows));
+  /**
+   * Deletes one from the journal while no heartbeat can cut it, and gives its legs if there was
+   * one.
+   */
+  private Map<Long, Long> loseATransfer(String kind) throws SQLException {
+    String delete =
+        kind.equals("postgresql")
+            ? "DELETE FROM ledgerwatch.ledgerwatch_journal WHERE xid = (SELECT min(xid) FROM ledgerwatch.ledgerwatch_journal WHERE kind = 0) RETURNING CASE kind WHEN 0 THEN concat_ws(',', row_id, before, after) END"
+            : "DELETE FROM ledgerwatch.journal WHERE body LIKE '%;%;%' ORDER BY id LIMIT 1 RETURNING body";
+    try (Connection connection = servers.connect(PRIMARY)) {
+      connection.setAutoCommit(false);
+      OrdinaryLogin.sql(connection, "SELECT 1 FROM ledgerwatch.marker WHERE id = 0 FOR UPDATE");
+      List<String> rows = OrdinaryLogin.sql(connection, delete);
+      connection.commit();
+      return moves(String.join(";", rows));
+    }
   }
-}
 
-private void leaveTheReplicaBehind() throws SQLException {
+  private void leaveTheReplicaBehind() throws SQLException {
     servers.stopReplicating();
     long stopped = servers.number(PRIMARY, "SELECT max(id) FROM " + cuts);
     await()

@@ -1,17 +1,15 @@
 package io.ledgerwatch.harness.loss;
 
-import io.ledgerwatch.audit.offchain.Unverified;
-import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Transfer;
-import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.exhibit.RowExhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.UnlistedRule;
-import io.ledgerwatch.audit.offchain.HistoryTail;
+import io.ledgerwatch.audit.offchain.Unverified;
+import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.search.Looks;
 import java.time.Duration;
 import java.util.List;
@@ -43,7 +41,12 @@ final class HistoryOmissions {
 
   /** Starts a look, if rows have been found wrong since the last. */
   void advance() {
-    List<Long> keys = rows().stream().filter(row -> row.unlisted() == null).map(RowExhibit::key).sorted().toList();
+    List<Long> keys =
+        rows().stream()
+            .filter(row -> row.unlisted() == null)
+            .map(RowExhibit::key)
+            .sorted()
+            .toList();
     asked = keys.size() < 2 ? answered : keys;
     if (!idle()) {
       looks.start(true, () -> look(keys));
@@ -52,12 +55,16 @@ final class HistoryOmissions {
 
   private CompletableFuture<Void> look(List<Long> keys) {
     Map<Long, Long> floors = Unverified.floors(source.audit().progress().join());
-KeyRange slots = KeyRange.table(Keys.RECEIPTS);
-    long verified = rows().stream().mapToLong(row -> row.observations().get(0).position()).min().orElse(0);
+    KeyRange slots = KeyRange.table(Keys.RECEIPTS);
+    long verified =
+        rows().stream().mapToLong(row -> row.observations().get(0).position()).min().orElse(0);
     return source
         .auditors()
         .patience()
-        .within(source.audit().scope(), LIMIT, Present.rows(source.store(), copy, slots, Heartbeat.NONE))
+        .within(
+            source.audit().scope(),
+            LIMIT,
+            Present.rows(source.store(), copy, slots, Heartbeat.NONE))
         .thenCompose(
             now ->
                 source
@@ -66,7 +73,10 @@ KeyRange slots = KeyRange.table(Keys.RECEIPTS);
                         tail -> {
                           if (now.isPresent() && tail.isPresent()) {
                             answered = keys;
-                            tail.get().unlisted(RowSearch.values(now.get())).stream().filter(one -> one.sequence() >= floors.getOrDefault(one.stream(), 0L)).forEach(this::fileIfItExplains);
+                            tail.get().unlisted(RowSearch.values(now.get())).stream()
+                                .filter(
+                                    one -> one.sequence() >= floors.getOrDefault(one.stream(), 0L))
+                                .forEach(this::fileIfItExplains);
                           }
                         },
                         source.audit().scope()));
@@ -83,7 +93,13 @@ KeyRange slots = KeyRange.table(Keys.RECEIPTS);
     }
     for (Filing filing : source.keeper().facts().filings()) {
       if (filing.exhibit() instanceof RowExhibit row && legs.contains(row)) {
-        source.keeper().file(List.of(row.changedBy(transfer)), filing.check(), filing.reportedAt(), filing.steps());
+        source
+            .keeper()
+            .file(
+                List.of(row.changedBy(transfer)),
+                filing.check(),
+                filing.reportedAt(),
+                filing.steps());
       }
     }
   }

@@ -1,7 +1,7 @@
 package io.ledgerwatch.harness.loss;
 
-import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.RunState;
@@ -62,7 +62,7 @@ public final class OffChain {
   private final SurvivorExaminer survivors;
   private final List<VanishedTransfers> vanished;
   private final List<ChangedReceipts> receipts;
-private final List<HistoryOmissions> unlisted;
+  private final List<HistoryOmissions> unlisted;
 
   /** One copy, and since when its history has been checked through the same window. */
   private final class Watch {
@@ -105,11 +105,18 @@ private final List<HistoryOmissions> unlisted;
             .filter(copy -> source.store().kind(copy).ordered())
             .map(copy -> new VanishedTransfers(source, copy))
             .toList();
-    unlisted = source.writers().stream()
-  // Only such a history is a log beside the rows.
-  .filter(copy -> source.store().kind(copy).history() == CopyKind.History.OWN && !source.store().kind(copy).oldReads() && source.store().promises().contains(Promise.SAME_POSITIONS))
-  .map(copy -> new HistoryOmissions(source, copy)).toList();
-receipts = source.auditors().layout().copies().stream()
+    unlisted =
+        source.writers().stream()
+            // Only such a history is a log beside the rows.
+            .filter(
+                copy ->
+                    source.store().kind(copy).history() == CopyKind.History.OWN
+                        && !source.store().kind(copy).oldReads()
+                        && source.store().promises().contains(Promise.SAME_POSITIONS))
+            .map(copy -> new HistoryOmissions(source, copy))
+            .toList();
+    receipts =
+        source.auditors().layout().copies().stream()
             .filter(source.auditors().layout()::hasOwnSlots)
             .filter(copy -> !keeper.judge().setting().listsCommits())
             .map(copy -> new ChangedReceipts(source, copy))
@@ -129,7 +136,8 @@ receipts = source.auditors().layout().copies().stream()
     return hasLookedAtSides()
         && survivors.idle()
         && receipts.stream().allMatch(ChangedReceipts::idle)
-        && unlisted.stream().allMatch(HistoryOmissions::idle) && vanished.stream().allMatch(VanishedTransfers::idle)
+        && unlisted.stream().allMatch(HistoryOmissions::idle)
+        && vanished.stream().allMatch(VanishedTransfers::idle)
         && (!judgesRows()
             || watches.values().stream()
                 .noneMatch(
@@ -174,7 +182,7 @@ receipts = source.auditors().layout().copies().stream()
     }
     survivors.advance();
     receipts.forEach(ChangedReceipts::advance);
-unlisted.forEach(HistoryOmissions::advance);
+    unlisted.forEach(HistoryOmissions::advance);
     vanished.forEach(copy -> copy.advance(known, judgesRows()));
     rowByRow.forEach(
         (copy, watch) -> {
