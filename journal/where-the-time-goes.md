@@ -83,3 +83,8 @@ The main job is within twice its limit. Beyond the load, it spends 30 s on start
 - **A third cut off.** On the 500 machines, 148 nodes and the lead auditor were cut off under the main job's load, and two bugs struck 9 s later. Both were reported within 1.3 s. They were named exactly, and proven first, after 7.9 s (`lost-acked-commit`) and 5.7 s (`skipped-stream-entry`).
 
 The two visits took 153 core-hours.
+
+## The questions for the second visit, written before it
+
+[The controller is replaced](one-controller.md), a shard sums its own pages, and its scans yield to reads. On the same 300 machines, which no smaller fleet can stand in for:
+what does `"max"` verify now, what is the next ceiling, and how soon is a bug named at that rate with a third of the harness and the leader cut off?
