@@ -88,3 +88,7 @@ The two visits took 153 core-hours.
 
 [The controller is replaced](one-controller.md), a shard sums its own pages, and its scans yield to reads. On the same 300 machines, which no smaller fleet can stand in for:
 what does `"max"` verify now, what is the next ceiling, and how soon is a bug named at that rate with a third of the harness and the leader cut off?
+
+## The question for the third visit, written before it
+
+On the second visit workers waited for receipt slots for 81% of the time, and 23% of the attempts aborted, far more than the skew explains. Do twice the slots, and four times the memory of recent writes, bring those 300 machines to 1,500,000 a second? And what does the main job's table look like now?
