@@ -92,3 +92,42 @@ what does `"max"` verify now, what is the next ceiling, and how soon is a bug na
 ## The question for the third visit, written before it
 
 On the second visit workers waited for receipt slots for 81% of the time, and 23% of the attempts aborted, far more than the skew explains. Do twice the slots, and four times the memory of recent writes, bring those 300 machines to 1,500,000 a second? And what does the main job's table look like now?
+
+## The table after those changes
+
+Each column is one run of `"max"` with 200,000,000 accounts, on another set of 300 machines, and every run passed. The store and the harness were made quicker between the first two as well, so **no gain here is one change's alone**.
+The third differs from the second mainly by the slots and the memory of recent writes, and its machines lost less time to the hypervisor. The last column is the main job, on the third visit's 300 machines.
+
+| | first visit | second | third | the main job |
+|---|---|---|---|---|
+| committed a second | 519,110 | 986,431 | 1,389,868 | 59,649 |
+| **verified a second** | 382,312 | 936,459 | **1,279,648** | 58,628 |
+| attempts aborted | 5% | 23% | 16% | 55% |
+| it took, beside the limit as counted above | 154 s, 23 s | 123 s, 34 s | 119 s, 40 s | 99 s, 62 s |
+| start: half, 90%, last | 3.2, 4.3, 7.5 | 3.7, 5.1, 8.4 | 3.4, 3.7, 8.0 | 3.3, 4.4, 7.9 |
+| opening | 57.3, 57.6, 58.4 | 40.4, 41.1, 42.0 | 39.7, 40.5, 41.0 | 22.8, 23.6, 24.0 |
+| load | 119.1, 119.9, 120.5 | 107.0, 107.9, 108.6 | 101.5, 102.3, 103.0 | 84.6, 85.3, 85.8 |
+| closing | 141.2, 142.0, 142.6 | 111.3, 111.9, 112.7 | 107.1, 107.8, 108.3 | 86.2, 87.0, 87.6 |
+| end | 152.0, 152.8, 153.8 | 121.3, 122.2, 123.2 | 117.5, 118.3, 119.1 | 97.1, 97.7, 98.6 |
+| under load: computing, sending, stolen, waiting | 19, 18, 8, 56% | 22, 15, 8, 56% | 24, 16, 5, 58% | 10, 9, 3, 79% |
+| disk busy; MB/s out of each machine | 1%; not measured | 1%; 7.5 | 1%; 9.7 | 1%; 0.5 |
+| the lead auditor was busy | 92% | 56% | 53% | 50% |
+| the audit held the load back | 43 s | 5.7 s | 1.9 s | |
+| a round: the log, the read, the commit, in ms | 11, 56, 184 | 15, 88, 149 | 14, 64, 249 | the read 21, the commit 97 |
+| the next round waited for: the grant, answers, slots | 69, 31, 0% | 10, 6, 82% | 5, 81, 14% | |
+| one transfer on the slowest worker node: typical, slowest 1% | 422, 713 ms | 317, 610 ms | 311, 776 ms | 106, 227 ms |
+
+The shares of a row can add up to a few percent over 100, because a thread's time and the machine's are counted apart. Only the start has a tail, of 4 s: a few machines of usual speed are fully busy starting Java.
+
+On the second visit, 51 harness nodes and the lead auditor were also cut off at about 1,000,000 a second, and `lost-acked-commit` struck 7 s later. It was reported after 9.9 s, and named exactly, and proven first, after 11.0 s. The load went on at 400,000 to 700,000 a second.
+
+## What stands in the way
+
+The aim of 1,500,000 verified a second was missed by 15%. Seven stretches of 4 s committed between 1,570,000 and 1,970,000.
+
+- **The commit takes 249 ms, and workers wait for it.** It grew when more was in flight, so it is now a queue, though no machine averaged over 82%. A commit waits for the slowest of eight groups, and a read for the slowest of 30 shards. The rate fell to 740,000 for 8 s while one shard of the primary was full. More in flight is not likely to help again.
+- **16% of the attempts abort,** where the skew explains about 7% by a rough count. The rest was not traced.
+- **The first 4 s of load and the close** cost about 13% of a run of 60 s.
+- **The opening takes 37 s, of which the machines wait for 65%.** Hosts find each other until about 12 s, Java starts until 19 s, and the commit groups elect their leaders until 28 s.
+
+All visits together took 233 core-hours.

@@ -31,7 +31,7 @@ public final class CommitNode implements AutoCloseable {
   /** Commits stall when this much of the log waits for a storage node. */
   private static final long LOG_BUDGET_BYTES = 4L << 30;
 
-  /** Room for two million writes, in 16 MB. With many groups there is four times that. */
+  /** Room for two million writes, in 16 MB. With eight groups or more there is 16 times that. */
   private static final int RECENT_BUCKET_BITS = 19;
 
   /** How soon a carrier starts work once it is elected. */
