@@ -46,4 +46,4 @@ A fleet's reader that is slow goes to the back of its area's line, and reads on 
 - The ledger check keeps its state every 3 s between snapshots. A new leader or deputy goes on from there, and takes the snapshots that were not read yet. Before, it went back to the last snapshot that had been read, which in a large bank is up to 15 s.
 - A fleet's auditors tally the opening balances, which took the leader 28 s for 200,000,000 accounts.
 - A wide store's pin is renewed every 4 s while it has not moved and there is room. It was 80 of the leader's 644 calls a second in the simulation of 500 machines.
-- An answer to a beat leaves out the clock, heartbeat and coverage that the beat itself told, and a worker's status has fewer names.
+- An answer to a beat leaves out the clock, heartbeat and coverage that the beat itself told, and a worker's status has fewer names. In that simulation the beats fell from 959 to 741 KB a second, and the facts that the leader merges from 238 to 185. The view, which changes with every beat, still goes whole.

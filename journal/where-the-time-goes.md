@@ -125,9 +125,9 @@ On the second visit, 51 harness nodes and the lead auditor were also cut off at 
 
 The aim of 1,500,000 verified a second was missed by 15%. Seven stretches of 4 s committed between 1,570,000 and 1,970,000.
 
-- **The commit takes 249 ms, and workers wait for it.** It grew when more was in flight, so it is now a queue, though no machine averaged over 82%. A commit waits for the slowest of eight groups, and a read for the slowest of 30 shards. The rate fell to 740,000 for 8 s while one shard of the primary was full. More in flight is not likely to help again.
+- **The commit takes 249 ms, and workers wait for it.** It grew when more was in flight, so it is now a queue, though no machine averaged over 82%. A commit waits for the slowest of eight groups, and a read for the slowest of 30 shards. The rate fell under 1,000,000 for 8 s, at a time when one shard of the primary was full. More in flight is not likely to help again.
 - **16% of the attempts abort,** where the skew explains about 7% by a rough count. The rest was not traced.
 - **The first 4 s of load and the close** cost about 13% of a run of 60 s.
-- **The opening takes 37 s, of which the machines wait for 65%.** Hosts find each other until about 12 s, Java starts until 19 s, and the commit groups elect their leaders until 28 s.
+- **The opening takes 37 s, of which the machines wait for 65%.** Hosts find each other until about 12 s, Java starts until 19 s, and the commit nodes are busy starting until about 28 s.
 
 All visits together took 233 core-hours.

@@ -175,7 +175,8 @@ public final class CommitNode implements AutoCloseable {
 
   private Sequencer sequencer(RatisServer<CommitLog> server, long term, LogState state) {
     RecentWrites recent =
-        new RecentWrites(RECENT_BUCKET_BITS + (layout.commitGroups() < 8 ? layout.commitGroups() / 3 : 4));
+        new RecentWrites(
+            RECENT_BUCKET_BITS + (layout.commitGroups() < 8 ? layout.commitGroups() / 3 : 4));
     Resolver resolver =
         new Resolver(
             term, state, recent, layout.mode(), Clock.systemUTC(), ShardSplitter.in(layout));
