@@ -36,7 +36,7 @@ Medians of three runs in turn, with the changes above:
 | the built-in plan on 32 cores | 15.2 s, load at 4.0 s, 54 CPU-seconds | 14.2 s, 2.9 s, 48 |
 | PostgreSQL on 8 cores, 10 s of load | 23.4 s, 11.2 s, 75 | 19.5 s, 7.5 s, 63 |
 
-**It is not in the product.** It redraws every simulated schedule, and six tests failed. Three showed older bugs, which are mended: two in a table swap's entry, and one below. Three are left:
+**It was not in the product then**, and now is [on one machine](warm-seeds.md). It redraws every simulated schedule, and six tests failed. Three showed older bugs, which are mended: two in a table swap's entry, and one below. Three are left:
 
 - With scans of 15 s, the audit lagged 61 s against a limit of 60. Without the change, 2 of 12 seeds of that schedule fail too.
 - Behind slow links a run ended before any copy's slots were read, and its entry listed every copy, though one had kept the commits.

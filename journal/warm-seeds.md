@@ -36,3 +36,52 @@ A pool's idle thread with no timer is let be, since nothing can give it work. A 
 The store's own nodes always start cold, as do nodes with a disk or clock of their own, and all nodes of a plan with the user's jars.
 
 Bundled adapters got a new class loader each time that one was asked for, several times in one launcher. Their code would have stayed cold, so each jar now has one loader.
+
+## What each change gained
+
+The same plan on four cores of a busy machine, in seconds. Each figure is of two or three seeds.
+
+| | launcher | opening | close | the harness's CPU |
+|---|---|---|---|---|
+| 0.5.0 | 0.7 to 1.0 | 8.3 to 10.8 | 3.2 to 3.7 | 73 to 87 |
+| warm, from a job's second seed | 0.1 | 2.7 to 2.9 | 3.4 to 3.5 | 41 to 56 |
+| and the auditors hurry | 0.1 | 1.1 to 1.2 | 3.1 | not measured alone |
+| and the close knows when the last fault was applied | 0.1 | 1.2 to 1.5 | 1.3 to 2.3 | 36 to 47 |
+
+The close had a watch of its own on the launcher's pulse. It took the first pulse that it saw for a new one, and so waited 2 s in every run with drawn faults.
+
+On a cluster of three that stayed up, 5.5 and 5.9 s passed between one seed's load and the next's, before that last change. The aim is 5 s, and it was not measured again.
+
+The first 82 seeds of a campaign, two at a time with 6 s of load, all passed. Over 40 runs each, a launcher's resident memory went from about 200 to 245 MB, an auditor's from 160 to between 170 and 195 MB, and a worker node's from 142 to 175 MB. So it still grows by up to 1 MB a run, and the cause was not looked for. No process serves more than 200 runs.
+
+A warm harness still takes about one core at 200 transfers a second. Its profile is flat: the auditors' loop has a fifth, the network threads a sixth, and reading the members a third.
+
+## The auditors hurry only on one machine
+
+[The quicker opening](short-runs.md) is now in the product for runs on one machine. A fleet's hosts take far longer to arrive than it saves. The existing simulations go on playing a fleet's timing, and `HurrySimulationTest` plays the other.
+
+An earlier form hurried in every schedule, and also sent the last heartbeat early. Seven tests then had a seed that failed, and two tests of known issues passed. They were not examined to their causes, and `-Dsim.hurry=true` should bring most of them back:
+
+| test | seed | what happened |
+|---|---|---|
+| `BorrowersOwnFaultSimulationTest` | 7 | beside a real skipped commit, an `aborted-commit` on two sound replicas |
+| `MadeUpReadsSimulationTest` | 3 | a balance that was made up for 0.6 s was not found, and the run passed |
+| `OffChainSimulationTest` | 20 | the close never ended |
+| `SlowLinkSimulationTest` | 9 | a torn commit was named as `wrong-balance` |
+| `PaymentSimulationTest` | 19 and 4 | two entries for one flaw; `history-lost` on a sound store |
+| `PaceSimulationTest` | 2 | 157.6 transfers a second, of 160 |
+
+## More runs at once: it failed
+
+The aim was three times the faults of 0.5.0 on 32 cores. A seed is mostly load and waits, so that needs about twenty runs at once, in place of eight. [The patch](warm-seeds-more-runs.patch) adds a run each second while the machine is under 80% busy. `python3 tools/bench/campaign.py --seconds 165 --skip 95`, in turn:
+
+| | faults an hour after the start | runs at once | CPU-seconds a run |
+|---|---|---|---|
+| 0.5.0 | 671 on a host that was short of CPU, 1,904 and 2,033 | 8 | 275, 172 and 158 |
+| warm, with the patch | no result within 330 s, 0 and 95 | 16 or 17 | 403 and 337 |
+
+The machine was overloaded, with hundreds of threads waiting for a core or the disk. No job reached a second seed, and nearly all runs were inconclusive. The likely cause is that a run is nearly idle while its cluster forms, so the patch doubled the runs before the first eight had started their JVMs.
+
+The guess that 0.5.0 leaves half of such a machine idle was wrong too: eight runs keep it 79% busy, and write 300 MB a second. So three times needs a run of under 70 CPU-seconds in all, and less writing. **The aim is missed, and warm seeds at eight runs were not measured on 32 cores.** A next try should add one run only after a warm run has ended, and spare a run that passes the copying of its disks.
+
+The built-in plan took 15.0 to 15.1 s there, against 15.0 to 17.2 s for 0.5.0, so the aim of 13 s is missed too.

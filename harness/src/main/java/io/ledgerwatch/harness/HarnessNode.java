@@ -62,7 +62,8 @@ public final class HarnessNode implements AutoCloseable {
       Store store,
       Path dataDir,
       TenthsFile tenths,
-      EpochRange epochs) {
+      EpochRange epochs,
+      boolean inAFleet) {
     HarnessNode node =
         new HarnessNode(spec.on(store), network, HoldRows.over(store, spec.bank()), dataDir);
     String self = network.self();
@@ -73,7 +74,7 @@ public final class HarnessNode implements AutoCloseable {
       node.startLog();
     }
     if (Roster.of(spec).all().contains(self)) {
-      node.startAuditor(epochs);
+      node.startAuditor(epochs, inAFleet);
     }
     return node;
   }
@@ -104,7 +105,7 @@ public final class HarnessNode implements AutoCloseable {
     loop.execute(() -> new LogNode(spec, network, loop, new FileDisk(dataDir)));
   }
 
-  private void startAuditor(EpochRange epochs) {
+  private void startAuditor(EpochRange epochs, boolean inAFleet) {
     ThreadLoop loop = loop("auditor");
     ThreadLoop ledgerLoop = loop("ledger");
     ThreadLoop searches = loop("searches");
@@ -135,7 +136,14 @@ public final class HarnessNode implements AutoCloseable {
             Clock.systemUTC(),
             new SecureRandom());
     ThreadLoop reads = loop("reads");
-    loop.execute(() -> new AuditorNode(spec, network, loop, tools).startReading(reads));
+    loop.execute(
+        () -> {
+          AuditorNode auditor = new AuditorNode(spec, network, loop, tools);
+          auditor.startReading(reads);
+          if (!inAFleet) {
+            auditor.hurry();
+          }
+        });
   }
 
   private ThreadLoop loop(String name) {

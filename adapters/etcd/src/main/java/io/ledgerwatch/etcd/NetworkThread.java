@@ -19,7 +19,7 @@ final class NetworkThread implements SelectStrategy {
   static final EventLoopGroup SHARED =
       new NioEventLoopGroup(
           1,
-          new ThreadPerTaskExecutor(new DefaultThreadFactory("store-etcd", true)),
+          new ThreadPerTaskExecutor(new DefaultThreadFactory("shared-etcd", true)),
           SelectorProvider.provider(),
           NetworkThread::new);
 

@@ -120,7 +120,8 @@ public final class NodeMain {
                   own(connection.openHarnessStore(leased, partitioned, mark.isPresent())), wiring),
               data,
               new TenthsFile(folder.tenths(name)),
-              mark.map(RunMark::epochs).orElse(EpochRange.ALL));
+              mark.map(RunMark::epochs).orElse(EpochRange.ALL),
+              fleetRun.isPresent());
       case COMMIT, STORAGE, GATEWAY ->
           wiring.hostedStore().orElseThrow().start(network, data, folder.planted());
       case READER -> ReaderNode.start(connection.logOpener(mark.orElseThrow()), network, data);

@@ -21,12 +21,15 @@ import java.util.stream.Stream;
  * leaks costs a cold start, and never a wrong answer.
  */
 final class Residue {
-  /** These serve the whole process, and do only what another thread has asked for. */
+  /**
+   * These serve the whole process, and do only what another thread has asked for. The names of our
+   * own begin with {@code shared-}.
+   */
   private static final Pattern SHARED_THREADS =
       Pattern.compile(
           "(ForkJoinPool.commonPool|CompletableFutureDelayScheduler|process reaper|Cleaner"
               + "|Attach Listener|globalEventExecutor|PostgreSQL-JDBC-|MariaDb-timeout|BufferPoolPruner"
-              + "|spools-|starter-|warm-output-).*");
+              + "|grpc-shared-|shared-).*");
 
   /** Code, the kernel's devices, and the pipes to children. */
   private static final Pattern SHARED_FILES = Pattern.compile(".*\\.jar|/dev/.*|pipe:.*");

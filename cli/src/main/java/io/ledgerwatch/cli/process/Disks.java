@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.process;
 
+import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.cli.node.RunFolder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,19 +50,26 @@ public final class Disks {
     if (!Files.isDirectory(folder.disks())) {
       return;
     }
-    IOException failure = null;
+    List<Path> links;
     try (Stream<Path> files = Files.list(folder.disks())) {
-      for (Path link : files.filter(Files::isSymbolicLink).toList()) {
-        try {
-          run("detach", image(folder, link.getFileName().toString()), "");
-          Files.deleteIfExists(link);
-        } catch (IOException e) {
-          failure = e;
-        }
-      }
+      links = files.filter(Files::isSymbolicLink).toList();
     }
-    if (failure != null) {
-      throw failure;
+    Optional<IOException> failure =
+        Pool.askEach(links, link -> detach(folder, link)).values().stream()
+            .flatMap(Optional::stream)
+            .findFirst();
+    if (failure.isPresent()) {
+      throw failure.get();
+    }
+  }
+
+  private static Optional<IOException> detach(RunFolder folder, Path link) {
+    try {
+      run("detach", image(folder, link.getFileName().toString()), "");
+      Files.deleteIfExists(link);
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(e);
     }
   }
 

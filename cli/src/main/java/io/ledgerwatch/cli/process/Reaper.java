@@ -203,6 +203,7 @@ public final class Reaper implements AutoCloseable {
   /** A new run may have made the folder again, and its marks exist. */
   private static void endThoseOfADeletedFolder(RunFolder folder) throws IOException {
     endOrphans(folder, Files::notExists);
+    Disks.sweep(folder);
   }
 
   /** Ends what a node forked and left behind. One may fork as it dies, so this looks again. */

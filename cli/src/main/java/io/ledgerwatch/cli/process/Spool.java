@@ -41,7 +41,7 @@ final class Spool {
 
   static {
     var unused =
-        Executors.newSingleThreadScheduledExecutor(Threads.daemons("spools"))
+        Executors.newSingleThreadScheduledExecutor(Threads.daemons("shared-spools"))
             .scheduleWithFixedDelay(
                 () -> BY_LOG.values().forEach(Spool::copy),
                 COPY_MILLIS,

@@ -23,7 +23,7 @@ public enum Tether {
 
   /** The signal is sent when the thread that started the child ends, so this one never does. */
   private static final Executor STARTER =
-      Executors.newSingleThreadExecutor(Threads.daemons("starter"));
+      Executors.newSingleThreadExecutor(Threads.daemons("shared-starter"));
 
   /** Refuses a machine that cannot do it. */
   public static void require() {

@@ -41,7 +41,7 @@ public final class WarmJvm {
     orders = new PrintStream(process.getOutputStream(), true, UTF_8);
     CompletableFuture<Void> heard =
         CompletableFuture.runAsync(
-            this::listen, task -> Threads.daemons("warm-output").newThread(task).start());
+            this::listen, task -> Threads.daemons("shared-output").newThread(task).start());
     var unused =
         process
             .onExit()

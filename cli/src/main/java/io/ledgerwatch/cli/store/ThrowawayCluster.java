@@ -7,6 +7,7 @@ import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Confinement;
 import io.ledgerwatch.api.kit.KnownSecrets;
+import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.api.kit.Ports;
 import io.ledgerwatch.cli.fault.Equipment;
 import io.ledgerwatch.cli.fault.Relays;
@@ -25,6 +26,7 @@ import io.ledgerwatch.cli.process.Supervisor;
 import io.ledgerwatch.cli.process.ToolLogin;
 import io.ledgerwatch.wire.Threads;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -170,20 +172,12 @@ final class ThrowawayCluster implements AutoCloseable {
     for (Path needed : reached) {
       Adapters.telling("store", () -> Confinement.requireReach(confinement, needed));
     }
-    List<NodeProcess> processes = new ArrayList<>();
-    for (Map.Entry<String, Member> entry : byNode.entrySet()) {
-      Member member = entry.getValue();
-      NodeProcess.Program program =
-          new NodeProcess.Program(
-                  member.command(),
-                  () -> cluster.rejoin(settings, member),
-                  () -> cluster.rejoin(settings, upgraded(member)))
-              .through(confinement);
-      Node node = equipment.topology().target(entry.getKey()).get(0);
-      processes.add(
-          equipment.fit(
-              folder, node, member.endpoint(), member.dataDir(), program.through(environment)));
-    }
+    // A disk of its own takes a member a while to make.
+    List<NodeProcess> processes =
+        new ArrayList<>(
+            Pool.askEach(
+                    List.copyOf(byNode.keySet()), node -> fit(folder, equipment, node, environment))
+                .values());
     cluster.manager().ifPresent(own -> processes.add(beside(folder, MANAGER, own, environment)));
     cluster.pooler().ifPresent(own -> processes.add(beside(folder, POOLER, own, environment)));
     supervisor.start(processes);
@@ -212,6 +206,24 @@ final class ThrowawayCluster implements AutoCloseable {
   private Member upgraded(Member member) {
     List<String> command = Objects.requireNonNull(upgrades.get(member.dataDir()));
     return new Member(member.endpoint(), member.dataDir(), command, member.follower());
+  }
+
+  private NodeProcess fit(
+      RunFolder folder, Equipment equipment, String name, List<String> environment) {
+    Member member = Objects.requireNonNull(byNode.get(name));
+    NodeProcess.Program program =
+        new NodeProcess.Program(
+                member.command(),
+                () -> cluster.rejoin(settings, member),
+                () -> cluster.rejoin(settings, upgraded(member)))
+            .through(cluster.confinement())
+            .through(environment);
+    Node node = equipment.topology().target(name).get(0);
+    try {
+      return equipment.fit(folder, node, member.endpoint(), member.dataDir(), program);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static NodeProcess beside(

@@ -50,7 +50,8 @@ final class Closing {
       FactKeeper keeper,
       LogWatch log,
       HeardWorkers workers,
-      FinalAuditorPoll auditors) {
+      FinalAuditorPoll auditors,
+      LateFaults faults) {
     this.loop = loop;
     this.spec = spec;
     this.keeper = keeper;
@@ -58,7 +59,7 @@ final class Closing {
     this.auditors = auditors;
     witnesses = new FinalWorkerPoll(loop, spec, keeper, log, workers);
     prover = new Prover(loop, spec, keeper, log, witnesses, auditors);
-    faults = new LateFaults(loop, keeper);
+    this.faults = faults;
     startedAt = loop.nanoTime();
   }
 

@@ -40,9 +40,10 @@ final class LateFaults {
   /** Whether load must go on beyond the plan's duration. */
   boolean needLoad() {
     List<FaultRecords.Step> steps = keeper.facts().part(FaultRecords.NONE).steps();
-    return steps.contains(FaultRecords.Step.LOAD_NEEDED)
+    // The pulse comes first, so that the close knows for how long it has stood still.
+    return pulse() > 0
+        && steps.contains(FaultRecords.Step.LOAD_NEEDED)
         && !steps.contains(FaultRecords.Step.LOAD_RELEASED)
-        && pulse() > 0
         && loop.nanoTime() - heardAt < GONE_NANOS;
   }
 

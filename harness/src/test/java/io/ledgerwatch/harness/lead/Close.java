@@ -128,7 +128,7 @@ final class Close implements IntentLogKeeper, FactKeeper.Shelf {
 
   /** A whole closing, in place of the prover alone. */
   Closing closing() {
-    return new Closing(term, spec, keeper, log, workers, lastCall());
+    return new Closing(term, spec, keeper, log, workers, lastCall(), new LateFaults(term, keeper));
   }
 
   private FinalAuditorPoll lastCall() {

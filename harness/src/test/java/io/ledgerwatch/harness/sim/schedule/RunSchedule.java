@@ -88,6 +88,7 @@ public abstract class RunSchedule extends Schedule {
   public EpochRange epochs = EpochRange.ALL;
 
   private final Map<String, AuditorNode> members = new TreeMap<>();
+  private boolean hurries = Boolean.getBoolean("sim.hurry");
   private final Map<String, Saved> shelves = new HashMap<>();
   private final Map<String, SimChanges> changeFiles = new HashMap<>();
   private final Set<String> forgotten = new HashSet<>();
@@ -355,7 +356,16 @@ public abstract class RunSchedule extends Schedule {
       if (reading) {
         member.startReading(node);
       }
+      if (hurries) {
+        member.hurry();
+      }
     }
+  }
+
+  /** Has the auditors hurry between the stages, as those of a run on one machine do. */
+  public final RunSchedule hurrying() {
+    hurries = true;
+    return this;
   }
 
   @Override
