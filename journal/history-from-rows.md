@@ -31,5 +31,28 @@ The trial of the third option met these only in runs, and `doctor` passed the fi
 - **Balances are read back.** At first the journal had the balance that was sent. With a trigger that dropped one leg on MySQL 8.0, the run then failed as `undone-commit`, named no transfer, and said that the row "later went back", which it had not. So each write of a balance is followed by a read, at the price of one more round trip for each leg. The style `relative` still works out the old balance from the new one, because a lock beforehand would remove the race that this style tests.
 - **No list of errors.** A failure before `COMMIT` is a refusal once the transaction is rolled back. MySQL keeps a transaction open after a lock's timeout, and some drivers commit on `close`, so a connection that cannot roll back is aborted.
 - **Journal rows are deleted one id at a time,** in a batch. InnoDB would make a range, or a list that it answers by a scan, wait for rows that are not committed yet.
-- **`journal = true` is a second adapter of the same kind** (`AdapterVariant`), and not a branch in each method of the first. Nothing chooses it but the option, because a nightly job whose login loses a right would otherwise pass with fewer checks.
+- **Nothing chooses the journal but the option,** because a nightly job whose login loses a right would otherwise pass with fewer checks. On MySQL and MariaDB the option chooses a second adapter of the same kind (`AdapterVariant`).
 - **A dialect is tried at each claim.** Ids that sessions draw from caches of their own, or a snapshot that moves, would look like faults of the database.
+
+## Triggers on PostgreSQL
+
+At first PostgreSQL used the general writer too, with about seven round trips for each transfer. It had no ingredients, pooler, setup or checks, and each would have been written twice. Now row triggers keep the journal under the usual adapter, which only lacks its slot. A commit's id is the highest of its rows', so no deferred trigger is needed. Nested triggers can list one row's changes out of order, so they are netted by which value is left more often than it is reached. MySQL keeps the general writer, since a trigger there needs more rights once the binlog is on.
+
+The rate has not been measured beside the WAL's, nor the tables' size in a long run.
+
+## Two false alarms that only runs showed
+
+| what happened | cause | options |
+|---|---|---|
+| A sound atomic follower got a `wrong-read` in the first run that had one. | A commit came between a heartbeat's reading and its commit. The log had it before that heartbeat, and the journal after. | Letting the audit look one heartbeat further would not help a follower with a history of its own, or a commit whose backend stalls. So with followers, commits share a lock that a heartbeat takes alone. Its cost in rate has not been measured. |
+| 4 of the first 11 seeds on MariaDB failed as `wrong-read`, each with a switchover and then a kill of the new source. | The old source became a reader with no restart, so its snapshots began to undo the commits with no position. | Its `life` token now changes with that role. |
+
+A third was found by reading. On MariaDB one statement's snapshot can hold a commit and lack an earlier one. A heartbeat therefore first asks for the highest id, and then takes only rows up to it.
+
+## A commit that the journal loses
+
+It showed as damage to two accounts whose balances were right. A chain of counters in the journal could find the loss, but not that of a session's last commit, and would need a way into the audit anyway. So the audit looks, once rows are damaged, for a receipt that the slots hold and the history lacks, and whose every leg is exactly one of those jumps. The entry is then an `unlisted-commit`. It is only named anew, so all rules on the effects of damage still apply.
+
+## Gateways
+
+Listing each gateway as a copy gave a pass "on three replicas" for a store that had one. So all gateways are one copy, and new connections take turns among them. A database with no sequence takes its ids from the monotonic clock of the one machine that writes. Clocks of several machines could put a hot row's commits in the wrong order.

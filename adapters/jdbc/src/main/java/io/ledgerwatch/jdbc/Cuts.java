@@ -23,9 +23,6 @@ public record Cuts(String table) {
   private static final int COMMITS_PER_CUT_ROW = 256;
   private static final int COMMITS_PER_QUERY = 16_384;
 
-  /** The positions that a server has: those above {@code start} and through {@code newest}. */
-  record Extent(long start, long newest) {}
-
   private record CutRow(long id, long previousId, String body) {}
 
   /** Gives the empty tables their first position. */
@@ -35,7 +32,7 @@ public record Cuts(String table) {
 
   /** Gives positions to the commits that are visible, and then to the heartbeat that calls this. */
   void cut(Connection connection, Journal journal, List<RowImages> heartbeat) throws SQLException {
-    long newest = extent(connection).newest();
+    long newest = newest(connection);
     List<String> lines = new ArrayList<>(journal.take(connection));
     lines.add(RowImages.encode(heartbeat));
     for (int from = 0; from < lines.size(); from += COMMITS_PER_CUT_ROW) {
@@ -46,23 +43,21 @@ public record Cuts(String table) {
     }
   }
 
-  Extent extent(Connection connection) throws SQLException {
-    String query =
-        "SELECT previous_id, (SELECT max(id) FROM %s) FROM %1$s WHERE id = (SELECT min(id) FROM %1$s)"
-            .formatted(table);
-    return Sql.list(connection, row -> new Extent(row.getLong(1), row.getLong(2)), query).stream()
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new StoreException(
-                    StoreException.Kind.UNAVAILABLE, "the table " + table + " is empty"));
+  /** The highest position that a server has. */
+  long newest(Connection connection) throws SQLException {
+    return position(connection, "max(id) FROM %s");
+  }
+
+  /** The position above which it has all. */
+  long start(Connection connection) throws SQLException {
+    return position(connection, "previous_id FROM %s WHERE id = (SELECT min(id) FROM %1$s)");
   }
 
   /** See {@link io.ledgerwatch.api.RowHistory#changes}. */
   void changes(
       Connection connection, KeyRange range, long after, long through, Consumer<Changes> pages)
       throws SQLException {
-    BlockingStore.requireReached(extent(connection).newest(), through);
+    BlockingStore.requireReached(newest(connection), through);
     String query =
         "SELECT id, previous_id, body FROM "
             + table
@@ -101,7 +96,16 @@ public record Cuts(String table) {
     Sql.update(
         connection,
         "DELETE FROM " + table + " WHERE id < ?",
-        Math.min(position, extent(connection).newest()));
+        Math.min(position, newest(connection)));
+  }
+
+  private long position(Connection connection, String select) throws SQLException {
+    return Sql.text(connection, "SELECT " + select.formatted(table))
+        .map(Long::valueOf)
+        .orElseThrow(
+            () ->
+                new StoreException(
+                    StoreException.Kind.UNAVAILABLE, "the table " + table + " is empty"));
   }
 
   private void list(CutRow cut, KeyRange range, long after, long through, Changes into) {

@@ -48,7 +48,12 @@ public final class JournalStore extends ForwardingStore implements Pins {
   private long tidiedAt = System.nanoTime();
 
   /** Each copy has threads of its own, so one that hangs holds up no other. */
-  private record Copy(JdbcServer server, Pool questions, Pool history) {}
+  private record Copy(
+      JdbcServer server,
+      Pool questions,
+      Pool history,
+      SharedQuestion<Long> newest,
+      SharedQuestion<CopyState> state) {}
 
   public JournalStore(Store rows, StoreSettings settings, Access access) {
     this(rows, new JdbcCluster(settings, access));
@@ -60,12 +65,17 @@ public final class JournalStore extends ForwardingStore implements Pins {
     cuts = cluster.tables().cuts();
     heartbeats = new JournalWriter(cluster, Style.CONDITIONAL, List.of());
     for (String name : rows.copies()) {
+      JdbcServer server = cluster.servers().get(copies.size());
+      Pool questions = new Pool(name + "-position", 2, JdbcServer.QUICK);
       copies.put(
           name,
           new Copy(
-              cluster.servers().get(copies.size()),
-              new Pool(name + "-position", 2, JdbcServer.QUICK),
-              new Pool(name + "-history", 4, JdbcServer.USUAL)));
+              server,
+              questions,
+              new Pool(name + "-history", 4, JdbcServer.USUAL),
+              new SharedQuestion<>(questions, () -> server.call(JdbcServer.QUICK, cuts::newest)),
+              new SharedQuestion<>(
+                  questions, () -> server.call(JdbcServer.QUICK, on -> stateOf(server, on)))));
     }
   }
 
@@ -113,15 +123,12 @@ public final class JournalStore extends ForwardingStore implements Pins {
 
   @Override
   public CompletableFuture<Long> newest(String name) {
-    Copy copy = copy(name);
-    return copy.questions.call(() -> copy.server.call(JdbcServer.QUICK, cuts::extent).newest());
+    return copy(name).newest.ask();
   }
 
   @Override
   public CompletableFuture<CopyState> state(String name) {
-    Copy copy = copy(name);
-    return copy.questions.call(
-        () -> copy.server.call(JdbcServer.QUICK, connection -> stateOf(copy.server, connection)));
+    return copy(name).state.ask();
   }
 
   @Override
@@ -196,7 +203,7 @@ public final class JournalStore extends ForwardingStore implements Pins {
     String life = term.isPresent() ? start + " writing" : start;
     String tail = life.isEmpty() ? "" : life + " " + term.orElse(-1);
     return new CopyState(
-            life, tail, JournalTables.JOURNAL, cuts.extent(connection).start(), server.mayGoBack())
+            life, tail, JournalTables.JOURNAL, cuts.start(connection), server.mayGoBack())
         .begunAt(0);
   }
 

@@ -333,6 +333,11 @@ public final class ExternalStore implements RunStore, MemberProbe {
           .life(settings, Servers.of(settings).named(member).endpoint());
     }
     Store store = watched();
+    if (store.copies().size() < settings.endpoints().size()) {
+      // Gateways are one copy, which answers as long as any of them does.
+      StoreSettings alone = settings.at(List.of(Servers.of(settings).named(member).endpoint()));
+      return adapter.members(alone).stream().findFirst().map(answer -> "");
+    }
     String copy =
         IntStream.range(0, settings.endpoints().size())
             .filter(index -> Node.memberName(index).equals(member))
