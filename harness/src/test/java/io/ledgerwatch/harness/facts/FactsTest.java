@@ -22,6 +22,7 @@ import io.ledgerwatch.audit.exhibit.ReadsExhibit;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.audit.judge.Judge;
+import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.reads.Reading;
@@ -43,6 +44,33 @@ class FactsTest {
       new Progress(beat(9), 90, Map.of("primary", 90L), Tally.ZERO, Join.State.opening(0));
   private static final Facts GAVE_UP = Facts.of(new Ending(Verdict.INCONCLUSIVE, List.of()));
   private static final Facts PROVEN = Facts.of(new Ending(Verdict.PASS, List.of()));
+
+  @Test
+  void anAnswerLeavesOutTheSmallFactsThatItsQuestionHadAndKeepsThoseThatAreNewer() {
+    Facts earlier = small(1000, 8);
+    Facts later = small(2000, 9);
+
+    Facts repeated = later.without(later);
+    assertThat(repeated.clock()).isEqualTo(RunClock.ZERO);
+    assertThat(repeated.heartbeat()).isEqualTo(Heartbeat.NONE);
+    assertThat(repeated.coverage()).isEqualTo(SearchExtent.NONE);
+    assertThat(earlier.without(later).clock()).isEqualTo(RunClock.ZERO);
+    assertThat(earlier.without(later).heartbeat()).isEqualTo(Heartbeat.NONE);
+    assertThat(later.without(earlier)).isEqualTo(later);
+  }
+
+  @Test
+  void anEndingTravelsWithAllTheSmallFacts() {
+    Facts ended = small(1000, 8).merge(JUDGE, GAVE_UP, Instant.EPOCH);
+
+    assertThat(ended.without(ended)).isEqualTo(ended);
+  }
+
+  private static Facts small(long millis, long ordinal) {
+    RunClock clock = RunClock.ZERO.started(Instant.EPOCH).at(millis, 0);
+    Facts read = Facts.of(beat(ordinal), SearchExtent.through(List.of("primary"), ordinal));
+    return Facts.of(Phase.LOAD, clock).merge(JUDGE, read, Instant.EPOCH);
+  }
 
   @Test
   void nothingIsSentOrMadeAnewThatANodeHas() {

@@ -29,6 +29,7 @@ import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.harness.time.Effort;
+import io.ledgerwatch.harness.worker.Holdup;
 import io.ledgerwatch.harness.worker.Load;
 import io.ledgerwatch.wire.In;
 import java.time.Clock;
@@ -68,6 +69,7 @@ final class Close implements IntentLogKeeper, FactKeeper.Shelf {
   boolean workerUp = true;
   boolean stopped = true;
   boolean handingIn;
+  Holdup holdup;
   boolean polling = true;
   boolean beating = true;
   long verified = 100;
@@ -188,7 +190,7 @@ final class Close implements IntentLogKeeper, FactKeeper.Shelf {
               false,
               false,
               0,
-              null));
+              holdup));
     }
     if (polling) {
       log.round();

@@ -18,6 +18,7 @@ import io.ledgerwatch.harness.facts.Proof;
 import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.worker.Holdup;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -73,6 +74,21 @@ class ProverTest {
     assertThat(trickle.finish(1).orElseThrow().reasons())
         .extracting(Reason::code)
         .containsExactly(ReasonCode.TOO_LITTLE_LOAD);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10, Workers waited for a free receipt slot for 10% of the time. A round took 200 ms",
+    "9, The store set the pace"
+  })
+  void tooLittleLoadSaysWhatTheWorkersWaitedForIfThatTookLong(int percent, String text) {
+    close.counts = new Counts(79, 21, 0, 0);
+    close.verified = 79;
+    close.holdup = new Holdup(Holdup.Cause.SLOTS, percent, 200, 200, 400, 21);
+
+    assertThat(close.finish(1).orElseThrow().reasons())
+        .singleElement()
+        .satisfies(reason -> assertThat(reason.text()).contains(text));
   }
 
   static Stream<Object[]> gaps() {
