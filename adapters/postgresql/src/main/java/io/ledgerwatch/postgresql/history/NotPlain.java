@@ -22,7 +22,7 @@ sealed class NotPlain extends Exception {
     private static final long serialVersionUID = 1;
 
     Unlisted() {
-      super("a table that was rewritten twice before anyone listed its files");
+      super("a table that was replaced twice before anyone listed its files");
     }
   }
 
