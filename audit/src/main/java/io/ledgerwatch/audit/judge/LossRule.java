@@ -157,11 +157,9 @@ final class LossRule {
                         : Stream.empty())
             .collect(Collectors.toSet());
     all.removeIf(
-        entry ->
-            !alone.isEmpty()
-                && entry.getKey().kind() == Kind.MISSING_COMMIT
+        entry -> entry.getKey().kind() == Kind.MISSING_COMMIT
                 && entry.getValue().exhibit() instanceof PlacementExhibit placement
-                && placement.shownBy().equals(alone));
+                && alone.stream().map(Set::of).anyMatch(placement.shownBy()::equals));
     all.replaceAll(
         entry ->
             entry.getValue().exhibit() instanceof LossExhibit

@@ -29,11 +29,21 @@ class BranchRuleTest {
   private int members = 3;
   private long own = 50;
   private Transfer transfer = transfer(COMMITTED, 50);
-  private Change bookkeeping;
+  private Transfer lacking;
+ private Change bookkeeping;
   private boolean exact = true;
   private Heartbeat missed;
   private boolean wentOn = true;
   private BranchExhibit.Unlisted unlisted;
+
+  @Test
+  void theBoundsBeginBeforeTheFirstTransferThatTheMemberLacks() {
+    lacking = transfer(COMMITTED, 38);
+    assertThat(ruling(outvoted())).endsWith("(37,50]");
+
+    lacking = transfer(COMMITTED, 0);
+    assertThat(ruling(outvoted())).endsWith("(40,50]");
+  }
 
   @Test
   void aMemberThatWritesAfterMostHaveGoneOnWithoutItIsToBlame() {
@@ -153,9 +163,7 @@ class BranchRuleTest {
         bookkeeping,
         List.of(sides),
         new Finding.Lost(2, 9, exact),
-        3,
-        null,
-        missed,
+        3, lacking, missed,
         wentOn,
         unlisted);
   }

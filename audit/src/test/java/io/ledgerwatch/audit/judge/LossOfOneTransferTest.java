@@ -1,5 +1,7 @@
 package io.ledgerwatch.audit.judge;
 
+import java.util.Map;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Keys;
@@ -38,6 +40,29 @@ class LossOfOneTransferTest {
           190,
           new Finding.Lost(1, 5, true),
           ALL.stream().map(copy -> new Exhibit.Slot(copy, true, null)).toList());
+
+  @Test
+  void whatAMemberMayHaveTakenAloneIsNotAlsoMissingOnTheOthers() {
+    Exhibit.Slot keeps = new Exhibit.Slot("c", false, "0 3 4 5");
+    List<Exhibit> placements =
+        List.of(onlyOn("c", Outcome.COMMITTED), onlyOn("b", Outcome.COMMITTED), onlyOn("c", Outcome.ABORTED));
+
+    assertThat(leftBeside(keeps, placements)).containsAll(placements);
+    assertThat(leftBeside(keeps.perhapsTakenAlone(), placements)).hasSize(3).doesNotContain(placements.get(0));
+  }
+
+  private static Exhibit onlyOn(String copy, Outcome outcome) {
+    Transfer other = new Transfer(1, 0, 3, 4, 5, outcome, outcome == Outcome.COMMITTED ? 181 : 0, false);
+    return new PlacementExhibit(TransferId.of(other), other, ALL.stream().map(one -> shown(one, one.equals(copy))).toList());
+  }
+
+  private static List<Exhibit> leftBeside(Exhibit.Slot keeper, List<Exhibit> others) {
+    Exhibit loss = new LossExhibit(null, TOLD, 181, 150, 190, new Finding.Lost(1, 5, true), List.of(new Exhibit.Slot("a", true, null), keeper));
+    List<Map.Entry<Anomaly, Filing>> all = new ArrayList<>();
+    Stream.concat(Stream.of(loss), others.stream()).forEach(one -> all.add(Court.entry(JUDGE.anomalies(one).get(0), one)));
+    LossRule.apply(all);
+    return all.stream().map(entry -> entry.getValue().exhibit()).toList();
+  }
 
   @Test
   void itIsLostHistoryIfSomeCopiesHadShownIt() {

@@ -24,6 +24,15 @@ class RowRuleTest {
   private static final Observation AFTER = seen(Source.AFTER, 20, "95");
 
   @Test
+  void onlyDamageAfterAGapSaysThatTheCopyMayHaveBeenRestored() {
+    Observation replaced = seen(Source.BEFORE, 29, "7");
+    Observation left = seen(Source.AFTER, 30, "2");
+
+    assertThat(only(row(seen(Source.ACROSS_A_GAP, 10, "100"), replaced, left)).remark()).contains("last seen right at version 10");
+    assertThat(only(row(seen(Source.CHECKED, 10, "100"), replaced, left)).remark()).isEmpty();
+  }
+
+  @Test
   void aRowThatChangesOnlyByCommitsIsSound() {
     assertThat(ruling(row(CHECKED, BEFORE, AFTER, seen(Source.READ, 25, "95")))).isEmpty();
     assertThat(ruling(row(CHECKED, seen(Source.CHECKED, 30, "7"), seen(Source.READ, 35, "7"))))

@@ -1,5 +1,9 @@
 package io.ledgerwatch.harness.reads;
 
+import org.junit.jupiter.params.provider.CsvSource;
+
+import org.junit.jupiter.params.ParameterizedTest;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Reason;
@@ -50,6 +54,14 @@ class ReadingTest {
     return Reading.owedFor(Duration.ofMillis(loadMillis))
         .merge(new Reading(List.of(areas), 0, 0))
         .doubts(null, Facts.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "2, 0", "9223372036854775807, 0"})
+  void onlyRowsThatAreReadOfAnOpenBacklogAreHeadway(long backlogs, long headway) {
+    AreaReading area = new AreaReading("a", List.of(), 0, 0, 0, 300_000, 0, 0, 0, 0, 0, 0, 0, null, backlogs);
+
+    assertThat(ofAMinute(area).headway(Facts.NONE)).isEqualTo(headway);
   }
 
   @Test
