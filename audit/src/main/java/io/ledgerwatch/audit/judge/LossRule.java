@@ -157,7 +157,8 @@ final class LossRule {
                         : Stream.empty())
             .collect(Collectors.toSet());
     all.removeIf(
-        entry -> entry.getKey().kind() == Kind.MISSING_COMMIT
+        entry ->
+            entry.getKey().kind() == Kind.MISSING_COMMIT
                 && entry.getValue().exhibit() instanceof PlacementExhibit placement
                 && alone.stream().map(Set::of).anyMatch(placement.shownBy()::equals));
     all.replaceAll(

@@ -104,10 +104,15 @@ final class PlacementRule {
             row -> Receipt.reached(Text.receipt(row.key(), row.after())) > transfer.sequence());
   }
 
-  /** A settlement is only what one copy's slot said, and that copy may have skipped the commit. */
+  /**
+   * A settlement is only what one copy's slot said, and that copy may have skipped the commit. A
+   * borrower only repeats what its lender's history says.
+   */
   private boolean isSettledByTheOddCopy() {
-    long lacking = exhibit.copies().stream().filter(shown -> shown.receipts().isEmpty()).count();
-    return transfer.settled() && lacking == 1 && exhibit.copies().size() > 2;
+    List<Shown> witnesses =
+        exhibit.copies().stream().filter(one -> !setting.borrowers().contains(one.copy())).toList();
+    long lacking = witnesses.stream().filter(shown -> shown.receipts().isEmpty()).count();
+    return transfer.settled() && lacking == 1 && witnesses.size() > 2;
   }
 
   /** A follower has only what the members gave it, so by itself it is no witness against them. */

@@ -30,7 +30,7 @@ class BranchRuleTest {
   private long own = 50;
   private Transfer transfer = transfer(COMMITTED, 50);
   private Transfer lacking;
- private Change bookkeeping;
+  private Change bookkeeping;
   private boolean exact = true;
   private Heartbeat missed;
   private boolean wentOn = true;
@@ -163,7 +163,9 @@ class BranchRuleTest {
         bookkeeping,
         List.of(sides),
         new Finding.Lost(2, 9, exact),
-        3, lacking, missed,
+        3,
+        lacking,
+        missed,
         wentOn,
         unlisted);
   }

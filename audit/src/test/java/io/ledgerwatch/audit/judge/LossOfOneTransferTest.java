@@ -1,7 +1,5 @@
 package io.ledgerwatch.audit.judge;
 
-import java.util.Map;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Keys;
@@ -20,6 +18,7 @@ import io.ledgerwatch.audit.workload.Bank;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,21 +44,39 @@ class LossOfOneTransferTest {
   void whatAMemberMayHaveTakenAloneIsNotAlsoMissingOnTheOthers() {
     Exhibit.Slot keeps = new Exhibit.Slot("c", false, "0 3 4 5");
     List<Exhibit> placements =
-        List.of(onlyOn("c", Outcome.COMMITTED), onlyOn("b", Outcome.COMMITTED), onlyOn("c", Outcome.ABORTED));
+        List.of(
+            onlyOn("c", Outcome.COMMITTED),
+            onlyOn("b", Outcome.COMMITTED),
+            onlyOn("c", Outcome.ABORTED));
 
     assertThat(leftBeside(keeps, placements)).containsAll(placements);
-    assertThat(leftBeside(keeps.perhapsTakenAlone(), placements)).hasSize(3).doesNotContain(placements.get(0));
+    assertThat(leftBeside(keeps.perhapsTakenAlone(), placements))
+        .hasSize(3)
+        .doesNotContain(placements.get(0));
   }
 
   private static Exhibit onlyOn(String copy, Outcome outcome) {
-    Transfer other = new Transfer(1, 0, 3, 4, 5, outcome, outcome == Outcome.COMMITTED ? 181 : 0, false);
-    return new PlacementExhibit(TransferId.of(other), other, ALL.stream().map(one -> shown(one, one.equals(copy))).toList());
+    Transfer other =
+        new Transfer(1, 0, 3, 4, 5, outcome, outcome == Outcome.COMMITTED ? 181 : 0, false);
+    return new PlacementExhibit(
+        TransferId.of(other),
+        other,
+        ALL.stream().map(one -> shown(one, one.equals(copy))).toList());
   }
 
   private static List<Exhibit> leftBeside(Exhibit.Slot keeper, List<Exhibit> others) {
-    Exhibit loss = new LossExhibit(null, TOLD, 181, 150, 190, new Finding.Lost(1, 5, true), List.of(new Exhibit.Slot("a", true, null), keeper));
+    Exhibit loss =
+        new LossExhibit(
+            null,
+            TOLD,
+            181,
+            150,
+            190,
+            new Finding.Lost(1, 5, true),
+            List.of(new Exhibit.Slot("a", true, null), keeper));
     List<Map.Entry<Anomaly, Filing>> all = new ArrayList<>();
-    Stream.concat(Stream.of(loss), others.stream()).forEach(one -> all.add(Court.entry(JUDGE.anomalies(one).get(0), one)));
+    Stream.concat(Stream.of(loss), others.stream())
+        .forEach(one -> all.add(Court.entry(JUDGE.anomalies(one).get(0), one)));
     LossRule.apply(all);
     return all.stream().map(entry -> entry.getValue().exhibit()).toList();
   }

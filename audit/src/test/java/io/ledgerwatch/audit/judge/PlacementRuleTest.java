@@ -127,6 +127,22 @@ class PlacementRuleTest {
   }
 
   @Test
+  void aBorrowerIsNoSecondWitnessOfAnAbortThatWasReadFromItsLender() {
+    Setting setting =
+        new Setting(
+            new Bank(1, 8, 800, 0, 5), List.of("a", "b", "c", "f"), false, true, List.of("f"));
+    Transfer fenced = new Transfer(1, 0, 3, 4, 5, Outcome.ABORTED, 0, true);
+    List<Shown> copies =
+        List.of(lacking("a", "100"), having("b"), having("c"), lacking("f", "100"));
+
+    assertThat(
+            new Judge(setting)
+                .anomalies(new PlacementExhibit(TransferId.of(fenced), fenced, copies)))
+        .isNotEmpty()
+        .allMatch(one -> one.kind().label().equals("missing-commit"));
+  }
+
+  @Test
   void anAbortThatWasReadFromOneSlotDoesNotOutvoteAllOtherCopies() {
     assertThat(judged(Outcome.ABORTED, true, lacking("a", "100"), having("b"), having("c")))
         .containsExactly("missing-commit [a] OWN");

@@ -28,7 +28,8 @@ class RowRuleTest {
     Observation replaced = seen(Source.BEFORE, 29, "7");
     Observation left = seen(Source.AFTER, 30, "2");
 
-    assertThat(only(row(seen(Source.ACROSS_A_GAP, 10, "100"), replaced, left)).remark()).contains("last seen right at version 10");
+    assertThat(only(row(seen(Source.ACROSS_A_GAP, 10, "100"), replaced, left)).remark())
+        .contains("last seen right at version 10");
     assertThat(only(row(seen(Source.CHECKED, 10, "100"), replaced, left)).remark()).isEmpty();
   }
 

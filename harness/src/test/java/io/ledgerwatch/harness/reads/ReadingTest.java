@@ -1,9 +1,5 @@
 package io.ledgerwatch.harness.reads;
 
-import org.junit.jupiter.params.provider.CsvSource;
-
-import org.junit.jupiter.params.ParameterizedTest;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Reason;
@@ -22,6 +18,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReadingTest {
   private static AreaReading swept(String copy, long loadedMillis, long... times) {
@@ -59,7 +57,8 @@ class ReadingTest {
   @ParameterizedTest
   @CsvSource({"1, 3", "2, 0", "9223372036854775807, 0"})
   void onlyRowsThatAreReadOfAnOpenBacklogAreHeadway(long backlogs, long headway) {
-    AreaReading area = new AreaReading("a", List.of(), 0, 0, 0, 300_000, 0, 0, 0, 0, 0, 0, 0, null, backlogs);
+    AreaReading area =
+        new AreaReading("a", List.of(), 0, 0, 0, 300_000, 0, 0, 0, 0, 0, 0, 0, null, backlogs);
 
     assertThat(ofAMinute(area).headway(Facts.NONE)).isEqualTo(headway);
   }

@@ -80,6 +80,11 @@ class BorrowersOwnFaultSimulationTest {
             one -> one.modes.equals(Set.of(Mode.DOWNSTREAM, Mode.BORROWED))));
   }
 
+  @Test
+  void aSettlementThatWentByTheLendersSkipBlamesNoOtherMember() {
+    Schedules.requireStillHold(seed -> new LendersFault(-seed).hurrying(), 7);
+  }
+
   private static final class LendersFault extends BugSchedule {
     LendersFault(long seed) {
       super(seed);
