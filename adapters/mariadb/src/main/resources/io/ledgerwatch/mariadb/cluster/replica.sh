@@ -21,6 +21,8 @@ start() {
   life=$(($(cat "$orders/life" 2>/dev/null || echo "$number") + 10))
   echo "$life" >"$orders/next" && mv "$orders/next" "$orders/life"
   rm -f "$orders"/stop.* data/server.sock data/server.sock.lock
+  # MySQL does not sync the keys that it makes as it first starts on a clone, and refuses broken ones.
+  [ -z "$(grep -sL -e '-----END' data/*.pem)" ] || rm -f data/*.pem
   setpriv --pdeathsig KILL "$program" "$@" --server-id="$life" &
   server=$!
 }

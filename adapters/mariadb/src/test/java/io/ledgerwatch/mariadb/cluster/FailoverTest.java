@@ -127,6 +127,20 @@ class FailoverTest {
     }
   }
 
+  @Test
+  void aMemberStartsThoughALossOfPowerHasEmptiedTheKeysThatItMade(@TempDir Path folder) throws IOException {
+    try (TendedCluster cluster = new TendedCluster(folder, Product.MYSQL, Map.of(), Map.of())) {
+      int replica = (cluster.leader() + 1) % 3;
+      Path key = cluster.folder(replica).resolve("data/private_key.pem");
+      cluster.kill(replica);
+      Files.write(key, new byte[0]);
+      cluster.start(replica);
+
+      TendedCluster.await("a new key", () -> key.toFile().length() > 0);
+      cluster.awaitWell();
+    }
+  }
+
   /** An ordered failover, the loss of the leader's disk, and a crash of all with one behind. */
   private static void survivesTheRest(TendedCluster cluster) throws IOException {
     cluster.awaitWell();
