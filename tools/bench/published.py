@@ -162,7 +162,7 @@ BUGS = [
     Bug(
         "galera-stale-read",
         "mariadb",
-        failure="stale-read",
+        failure="wrong-read",
         plan=(GALERA, "store.options.fresh_reads=true", "store.options.sync_wait=false"),
         control_keys=("store.options.sync_wait=true",),
         disputed=True,
