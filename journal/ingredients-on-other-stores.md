@@ -23,7 +23,7 @@
 - **Moving keys are not safe at read committed.** We first made work for InnoDB's purge by changing the primary keys of accounts, and the third seed on MySQL failed with `missing-leg`. A plain script showed that a search which waits for a row misses it if its entry moves backwards in the index. At read committed nothing forbids that, so it was our false alarm, and those ingredients now need a higher level. The same script still lost legs at serializable on 8.4.2 and 9.6.0, and not on MariaDB. That is [a bug](../docs/mysql-moved-key.md), and its shape stays in the draw, though it failed three of the next ten seeds.
 - **Bulk changes belong on a further table.** On the accounts they needed a large bank, wide rows, a certain job and a certain level, all in one seed. With 100,000 accounts on starved cores, the audit's snapshots also kept all eleven rebuilds of one run from their lock. The table `entries` brings its own size.
 - **The first statement for a fractured read wrote one of ten accounts.** Hot accounts are scattered, so that row seldom changed. It now writes a seventh of up to 2,000, and failed at its second try.
-- **Slow transactions among ten accounts starve a seed.** One on MongoDB committed 178 transfers, where a pass needed 181. The two slowest spellings are no longer drawn with that bank.
+- **Ten accounts starve a seed on MongoDB,** which refuses a write where a SQL server would wait. One seed committed 178 transfers, where a pass needed 181, and we blamed its slow spellings. The next had none, and committed 84, with 91% of its attempts refused. That size is no longer drawn there.
 - **A cloned MySQL member did not survive a loss of power.** The server makes new keys as it first starts, does not sync them, and then refuses the empty files. The member's script now removes those.
 - **A job's `OPTIMIZE` can fail and still succeed as a statement.** The error is a row of its answer, so the adapter reads those rows.
 

@@ -128,7 +128,8 @@ class FailoverTest {
   }
 
   @Test
-  void aMemberStartsThoughALossOfPowerHasEmptiedTheKeysThatItMade(@TempDir Path folder) throws IOException {
+  void aMemberStartsThoughALossOfPowerHasEmptiedTheKeysThatItMade(@TempDir Path folder)
+      throws IOException {
     try (TendedCluster cluster = new TendedCluster(folder, Product.MYSQL, Map.of(), Map.of())) {
       int replica = (cluster.leader() + 1) % 3;
       Path key = cluster.folder(replica).resolve("data/private_key.pem");
