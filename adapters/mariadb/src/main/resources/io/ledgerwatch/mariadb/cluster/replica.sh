@@ -22,7 +22,7 @@ start() {
   echo "$life" >"$orders/next" && mv "$orders/next" "$orders/life"
   rm -f "$orders"/stop.* data/server.sock data/server.sock.lock
   # MySQL does not sync the keys that it makes as it first starts on a clone, and refuses broken ones.
-  [ -z "$(grep -sL -e '-----END' data/*.pem)" ] || rm -f data/*.pem
+  for key in data/*.pem; do grep -qs -e '-----END' "$key" || rm -f data/*.pem; done
   setpriv --pdeathsig KILL "$program" "$@" --server-id="$life" &
   server=$!
 }
