@@ -41,6 +41,20 @@ A fleet's reader that is slow goes to the back of its area's line, and reads on 
 - **Rounds.** A worker took any round of over 400 ms for a queue, and shrank to its least. The time of a round at the least is now the store's distance. A queue is what comes on top, and the most in flight grows in step, up to eight times.
 - **Windows and scans.** A copy's distance was counted from the nearest copy, so with every link slow there was none. It is now also the quickest of its last six round trips. Windows in flight, pieces of a scan at once, and the lag that is no queue all follow it.
 
+Every link was then slowed by 100 ms on 32 cores, for one run of each row. A round took about 320 ms in the log, 215 ms to read and 570 ms to commit.
+
+| plan | slots in all | worker nodes | a second, once it had risen | verdict |
+|---|---|---|---|---|
+| 5,000 a second with no skew, 30 s | 25,600 | 2 | about 4,800 over the whole run; 0.5.0 had 3,150 to 3,570 | pass |
+| `examples/full.toml`, 20 s | 102,400 | 2 | about 22,000; 0.5.0 had 5,200 | too little load |
+| the same, 40 s | 204,800 | 2 | about 36,000 | too little load |
+| the same, 40 s | 409,600 | 2 | about 35,000 | too little load |
+| the same, 40 s | 409,600 | 4 | about 44,000 | too little load |
+
+**The full plan still misses its 48,000 a second there.** At skew 0.9, a read that is 0.6 s old loses 71 to 73% of the attempts. So 55,000 commits a second need some 270,000 attempts in flight, and more slots than that. The limit also takes 10 s to rise.
+Four times the slots, with twice the limit, would probably pass. That was not tried, and not made the default: every stream that ends leaves its slots in the store, so every night would pay for it. Rings that grow when a worker waits for a slot would cost only far runs.
+With 409,600 slots, `torn-replication` was reported after 3.3 s, and named exactly after 5.3 s.
+
 ## The lead auditor
 
 - The ledger check keeps its state every 3 s between snapshots. A new leader or deputy goes on from there, and takes the snapshots that were not read yet. Before, it went back to the last snapshot that had been read, which in a large bank is up to 15 s.
