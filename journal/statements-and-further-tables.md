@@ -40,6 +40,9 @@ We wrote these ingredients knowing nine of the bugs, and tuned sizes until those
   | 100,000 | the same, beside a reader that holds snapshots for up to 0.2 s | 3 of 21 |
 
   So the job must take a while to reach the busy rows, and slow readers hide the race. That became a table of its own, `archive`, with only a quick statement.
+- **A lost deposit healed before it was read.** On 18.6 a seed made 784 deposits after `ON CONFLICT DO NOTHING` and passed, because the next deposit opened the wallet again, and other deposits kept wallets from being empty. A wallet now counts only if it was opened before the deposit, and one transaction pays out and closes.
+- **Each period was published too soon after the last**, every 0.7 s. We believe that the next change of the publication ends the loss before the table's first copy is done. Three seeds on 17.0 passed that way. With 1.5 s, one run failed at the first period.
+- **The control failed, and we first suspected our rule.** Plain SQL showed [a bug of every release](../docs/postgresql-tid-range-skew.md) instead. One companion had drawn between two ways to read, so `shrink` could not have named the way. Each way now has its own name.
 - **The subscriber was first asked nothing**, because examining a follower dropped its ingredients. The report's "no coverage" showed it. Once that was mended, it was asked about tables that it lacks, and a run was inconclusive.
 - **Statements first took turns**, so a slow one starved the quick ones that look for races. Each now gets the same share of the time.
 
