@@ -21,7 +21,7 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
   private static final long LIGHT_READING = 2_000;
 
   private static final long ACCOUNT_BYTES = 24;
-  private static final long HISTORY_BYTES_PER_TRANSFER = 100;
+  private static final long HISTORY_BYTES_PER_TRANSFER = 80;
   private static final long LOG_BYTES_PER_TRANSFER = 90;
   private static final long UNVERIFIED_SECONDS = 6;
   private static final long CAPTURED_BYTES_PER_TRANSFER = 400;

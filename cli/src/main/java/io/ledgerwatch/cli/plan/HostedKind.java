@@ -50,7 +50,7 @@ public record HostedKind(HostedAdapter adapter) implements StoreKind {
 
   @Override
   public Speed speed() {
-    return new Speed(600_000, 25_000, 200_000, false, true);
+    return new Speed(750_000, 25_000, 200_000, false, true);
   }
 
   @Override

@@ -28,7 +28,12 @@ final class Pacer {
   private static final int WORTHWHILE_ROUND = 128;
 
   /** Each step takes a round whole, so a larger one would only be open to conflicts for longer. */
-  private static final int LARGEST_ROUND = 8192;
+  private static final int LARGEST_ROUND = 5000;
+
+  /** Each round may be a call to every shard, so more nodes than this send larger ones. */
+  private static final int FEW_NODES = 8;
+
+  private static final int LARGEST_ROUND_OF_MANY = 8192;
 
   private static final long MIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(35);
   private static final long MAX_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -231,7 +236,7 @@ final class Pacer {
   }
 
   private int largestRound() {
-    return Math.min(LARGEST_ROUND, limit.round(mostOwed()));
+    return Math.min(otherNodes < FEW_NODES ? LARGEST_ROUND : LARGEST_ROUND_OF_MANY, limit.round(mostOwed()));
   }
 
   private double mostOwed() {

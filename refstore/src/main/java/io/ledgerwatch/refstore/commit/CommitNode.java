@@ -45,7 +45,7 @@ public final class CommitNode implements AutoCloseable {
   private final RaftMember<CommitLog> member;
   private final FeedServer feed;
   private final ThreadLoop loop = new ThreadLoop("sequencer");
-  private final Encoders encoders;
+  private final Helpers helpers;
   private final Backlog backlog = new Backlog();
   private @Nullable Tenure tenure;
 
@@ -59,7 +59,7 @@ public final class CommitNode implements AutoCloseable {
     this.network = network;
     group = RefStoreLayout.commitGroupOf(network.self());
     this.logBudgetBytes = logBudgetBytes;
-    encoders = new Encoders(layout);
+    helpers = new Helpers(layout);
     Planted strikes = new Planted(plantedFile, network, layout.mode());
     planted = strikes;
     member =
@@ -92,12 +92,19 @@ public final class CommitNode implements AutoCloseable {
     feed.close();
     member.close();
     loop.close();
-    encoders.close();
+    helpers.close();
     planted.close();
   }
 
+  /** Batches that are under way together have no order, so a small one may overtake a large one. */
   private CompletableFuture<Out> commit(In body) {
     int bytes = body.remaining();
+    return CompletableFuture.supplyAsync(
+            () -> commit(body, bytes), decoding -> helpers.decode(bytes, decoding))
+        .thenCompose(reply -> reply);
+  }
+
+  private CompletableFuture<Out> commit(In body, int bytes) {
     Transactions batch = CommitCalls.transactions(body);
     if (bytes > CommitCalls.MAX_REQUEST_BYTES) {
       LOG.warn(
@@ -182,7 +189,7 @@ public final class CommitNode implements AutoCloseable {
             term, state, recent, layout.mode(), Clock.systemUTC(), ShardSplitter.in(layout));
     Sequencer sequencer =
         new Sequencer(
-            loop, server, resolver, encoders, planted, layout, new CommitClient(layout, network));
+            loop, server, resolver, helpers, planted, layout, new CommitClient(layout, network));
     if (layout.mode().timestamps()) {
       sequencer.followClock();
     }

@@ -23,7 +23,7 @@ final class Sequencer extends Tenure {
   private static final Duration CLOCK_PERIOD = Duration.ofMillis(20);
 
   private final Resolver resolver;
-  private final Encoders encoders;
+  private final Helpers helpers;
   private final Planted planted;
   private final LostReplies lostReplies;
   private final CommitClient otherGroups;
@@ -38,13 +38,13 @@ final class Sequencer extends Tenure {
       Loop loop,
       RatisServer<CommitLog> server,
       Resolver resolver,
-      Encoders encoders,
+      Helpers helpers,
       Planted planted,
       RefStoreLayout layout,
       CommitClient otherGroups) {
     super(loop, server, resolver.term());
     this.resolver = resolver;
-    this.encoders = encoders;
+    this.helpers = helpers;
     this.planted = planted;
     this.otherGroups = otherGroups;
     lostReplies = new LostReplies(loop, layout.seed(), this::commit);
@@ -95,7 +95,7 @@ final class Sequencer extends Tenure {
       if (resolved.head().isEmpty()) {
         answer(requests, resolved, true);
       } else {
-        propose(encoders.encode(resolved), committed -> answer(requests, resolved, committed));
+        propose(helpers.encode(resolved), committed -> answer(requests, resolved, committed));
       }
     }
     // Each carrier has one question open, which bounds these entries.
