@@ -13,10 +13,60 @@ A profile of 0.5.0 showed where the time went. A storage node decoded, filtered 
 - **One codec, with no branch that depends on a row.** Numbers go in groups of 16 with their widths in one word, and digits take four bits. It adds to columns that its caller reuses.
 - **Rows have numbers.** A key's row is found as an integer, so the loop that draws rows into the cache is short, and the processor waits for many at once. Receipts lie together in their page's text, not in an array each.
 - **One thread for each storage node.** The table runs on the network's thread. Scans, sums and checkpoints take turns a page at a time, and the sockets are read between two pages.
-- **The sequencer only checks conflicts.** The thread that receives a batch decodes it and looks at its values. The sequencer notes where each accepted value lies, and up to three other threads gather, split and encode the entries. They reach Raft in their order. The record of recent writes is half the size, and has no branches.
+- **The sequencer only checks conflicts.** Up to four helper threads decode each large batch and look at its values. The sequencer notes where each accepted value lies, and the helpers gather, split and encode the entries. They reach Raft in their order. The record of recent writes is half the size, and has no branches.
 - **A client decodes equal pages once.** Every copy is still asked, and every byte compared.
 
 No check, fsync or quorum changed.
+
+## What each change gained
+
+The first three steps were timed on five cores of a busy machine, with one shard and one run each. There the harness's CPU time for a transfer is the yardstick, because the machine's speed varied by a third.
+
+| step | storage nodes ÷ harness, in CPU time |
+|---|---|
+| 0.5.0 | 0.60 |
+| the codec | 0.59 |
+| one thread for each storage node | 0.50 |
+| history as encoded blocks | 0.41 |
+
+The others ran on 32 AMD EPYC cores for 25 s, once each, with the harness's own gains of the time. The rate is that of the last third of the load. The host had other tenants, so the last column gives the seconds that the machine's cores waited for it.
+
+| build and settings | in flight | a second | commit | busiest threads | waited |
+|---|---|---|---|---|---|
+| all of the above, and equal pages decoded once | 48,000 | 798,000 | 82% | sequencer and primaries 53% | 19 |
+| more in flight | 98,000 | 1,004,000 | 74% | sequencer 70%, primaries 67% | 14 |
+| that, with no preallocated Raft files | 98,000 | 1,135,000 | 73% | 78%, 72% | 9 |
+| that instead with auditors and replicas at a lower priority | 98,000 | 1,240,000 | 74% | 81%, 73% | 2 |
+| instead two Raft entries in flight | 98,000 | 1,234,000 | 72% | 72%, 67% | 0 |
+| instead two shards for three | 98,000 | 1,181,000 | 73% | 76%, 85% | 1 |
+| the split sequencer, numbered rows, four shards, six worker nodes, two log groups | 147,000 | 1,317,000 | 67% | 39%, 58% | 17 |
+| one log group, the compiler's usual thresholds, and those lower priorities | 168,000 | 1,369,000 | 66% | 40%, 51% | 43 |
+
+In the first six rows the rate follows the waiting for the host more closely than any setting. So preallocation, priorities and two entries are not shown to gain anything, and were not kept.
+The split halved the sequencer's time for a commit, from 0.6 to 0.3 µs. With the usual thresholds, the network threads of every role took 10 to 35% less, so a large machine now has them.
+Decoding on the helpers, eight entries in flight and rounds of 5,000 were reasoned from these runs, and not timed by themselves.
+
+## Each role beside its roofline
+
+These are µs of CPU for each committed transfer. The roofline counts socket bytes, wake-ups, allocation and cache misses at the unit costs that were measured on that machine. "Now" is the last row above, without the compilers' threads.
+
+| role | roofline | 0.5.0 | now |
+|---|---|---|---|
+| storage nodes, four copies | 2.1 | 9.3 | 4.8 |
+| commit nodes | 0.8 | 2.6 | 1.9 |
+
+A third of the attempts abort at this rate, and their reads and requests are in these figures.
+
+## Wrong guesses
+
+- **The codec by itself gained nothing.** Its loops were expected to take 1 ns a number, and take about 5. It pays only because blocks are now encoded once.
+- **A fetched row costs 40 to 70 ns, not 25.** A bare loop of random loads takes 8 ns each on that machine, and 15 through two levels of arrays. In a running node every table is cold, as 33 processes share one cache.
+- **The disk is not what makes Raft slow.** A sync of 256 KB takes 0.3 to 0.6 ms on the idle machine, yet a follower needs 6 ms for an append, and an entry 13 to 23 ms to commit. The time passes in Ratis's threads and their wake-ups, and in syncs that six nodes share. It was not split further.
+
+## What stands in the way
+
+A transfer conflicts with whatever commits between its read and its turn. More in flight therefore buys less and less: 82% commit with 48,000 in flight, and 66% with 168,000. Only a shorter round lifts that, and over half of a round is the commit call.
+An entry passes through about thirteen threads on its way from the sequencer to its reply. Each wake-up waited 0.2 to 0.3 ms for a core on average, although a third of the cores were idle.
 
 ## The relative style
 

@@ -99,7 +99,9 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOu
     spare -= gateways(spare);
     int wanted =
         hosts == 0
-            ? (fillsOneMachine() ? MOST_FOR_A_RATE : Math.min(forRate, cores() / CORES_PER_WORKER_NODE))
+            ? (fillsOneMachine()
+                ? MOST_FOR_A_RATE
+                : Math.min(forRate, cores() / CORES_PER_WORKER_NODE))
             : Math.max(Math.min(forRate, hosts), Math.min(spare, hosts * 2 / 5));
     return Math.min(workers, Math.max(2, wanted));
   }

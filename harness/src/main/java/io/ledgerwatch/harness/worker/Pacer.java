@@ -236,7 +236,8 @@ final class Pacer {
   }
 
   private int largestRound() {
-    return Math.min(otherNodes < FEW_NODES ? LARGEST_ROUND : LARGEST_ROUND_OF_MANY, limit.round(mostOwed()));
+    return Math.min(
+        otherNodes < FEW_NODES ? LARGEST_ROUND : LARGEST_ROUND_OF_MANY, limit.round(mostOwed()));
   }
 
   private double mostOwed() {

@@ -1,14 +1,14 @@
 package io.ledgerwatch.refstore.commit;
 
-import java.util.function.Consumer;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Comparator;
-import java.util.Collections;
 import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.feed.ShardSplitter;
 import io.ledgerwatch.wire.ThreadLoop;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
@@ -23,11 +23,10 @@ final class Helpers implements AutoCloseable {
   /** Fewer writes take about as long as waking another thread. */
   private static final int WORTH_A_THREAD = 2048;
 
- private static final int BYTES_PER_WRITE = 20;
+  private static final int BYTES_PER_WRITE = 20;
 
   private final ShardSplitter own;
   private final List<Helper> helpers;
-  
 
   private record Helper(ThreadLoop loop, ShardSplitter shards, AtomicInteger tasks) {}
 
@@ -35,8 +34,11 @@ final class Helpers implements AutoCloseable {
     own = ShardSplitter.in(layout);
     int threads = Math.min(THREADS, Runtime.getRuntime().availableProcessors() - 1);
     helpers =
-        Stream.generate(() -> new Helper(new ThreadLoop("helper"), ShardSplitter.in(layout), new AtomicInteger()))
-.limit(threads)
+        Stream.generate(
+                () ->
+                    new Helper(
+                        new ThreadLoop("helper"), ShardSplitter.in(layout), new AtomicInteger()))
+            .limit(threads)
             .toList();
   }
 

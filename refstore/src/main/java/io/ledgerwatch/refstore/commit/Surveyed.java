@@ -5,7 +5,8 @@ import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.refstore.feed.Numbers;
 
 /**
- * A batch, with all that the sequencer needs to know of its values. The thread that decodes the batch works this out, so that the one thread through which every commit passes reads no value.
+ * A batch, with all that the sequencer needs to know of its values. The thread that decodes the
+ * batch works this out, so that the one thread through which every commit passes reads no value.
  */
 final class Surveyed {
   private static final long READ = -1;
