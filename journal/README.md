@@ -184,6 +184,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 - [A third review of changed tests](third-review-of-changed-tests.md)
 - [A fourth review of changed tests](fourth-review-of-changed-tests.md)
 - [A fifth review of changed tests](fifth-review-of-changed-tests.md)
+- [A sixth review of changed tests](sixth-review-of-changed-tests.md)
 - [Confining a setup on MySQL and MariaDB](confining-a-mysql-setup.md)
 - [What the owed checks and saved suspicions cost](cost-of-owed-checks.md)
 - [PostgreSQL itself confines a setup and its ledger](postgresql-ledger-role.md)

@@ -67,6 +67,11 @@ step full-disk && await is room 0 && ends_by_itself full-disk
 step pause && step partition && step heal && await is etcd_state T
 step resume && await is host "$before" && await client && echo undone
 
+# The end of a full disk starts a member that has stopped, but not one that a kill holds down.
+step pause && step full-disk && step kill && step resume && step undo-full-disk && sleep 1
+not pgrep -f 'etcd --name=db1' >/dev/null && echo 'held down'
+step restart && await is host "$before" && await client
+
 files() { find /run/lab/disk-1/etcd -name db -exec cksum {} +; }
 step pause
 sum=$(files)

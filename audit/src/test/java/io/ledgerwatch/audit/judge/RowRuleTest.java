@@ -95,6 +95,8 @@ class RowRuleTest {
         .isEqualTo("WRONG_READ [b] UNPROVEN - (10,25]");
     assertThat(ruling(row(sound, seen(Source.BEFORE, 29, "7"), seen(Source.AFTER, 30, "2"))))
         .isEqualTo("DAMAGED_ROW [b] UNPROVEN - (0,29]");
+    assertThat(only(row(sound, seen(Source.BEFORE, 29, "7"), seen(Source.AFTER, 30, "2"))).remark())
+        .contains("last seen right at version 10");
   }
 
   @Test

@@ -365,8 +365,8 @@ undo_full_disk() {
   signal KILL full.all
   within 20 are_gone full.all
   rm "$state/fault.full.all"
-  # A server may rightly have stopped.
-  start_unless_up
+  # A server may rightly have stopped. One that a kill holds down starts when that kill ends.
+  has killed || start_unless_up
   rm "$state/fault.full"
 }
 

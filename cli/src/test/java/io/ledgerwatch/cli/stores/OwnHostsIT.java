@@ -47,7 +47,7 @@ class OwnHostsIT {
     String seen = inTheLab("etcd", "sh", observer, dir.toString()).expect(0);
 
     assertThat(seen.lines().filter(line -> line.startsWith("ended "))).hasSize(10);
-    assertThat(seen).contains("undone", "corrupted");
+    assertThat(seen).contains("undone", "held down", "corrupted");
   }
 
   @Test

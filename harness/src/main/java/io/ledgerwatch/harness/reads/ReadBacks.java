@@ -69,6 +69,9 @@ final class ReadBacks {
     if (!step.whole) {
       passOver();
       sweeps.withdraw();
+      if (step.backlogs == sweeps.known().backlogs()) {
+        sweeps.skipped();
+      }
     } else if (step.hasCommits) {
       passedOver = false;
       sweeps.confirm(step.askedAt);

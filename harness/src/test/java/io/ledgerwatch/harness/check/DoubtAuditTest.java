@@ -120,6 +120,20 @@ class DoubtAuditTest {
     inherited = new KeptPast(0, Map.of("a", 1L));
     mayBeStale = true;
 
+    assertThat(open()).as("a balance that was never held").hasSize(1);
+
+    earlier.add(1, 1, "997".getBytes(US_ASCII), "998".getBytes(US_ASCII));
+    assertThat(open()).as("a balance that was held before the new leader began").isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a usual doubt is cleared if the history of its moment is gone",
+      failsWith = "the balance that nobody could look up")
+  void aBalanceStaysInDoubtIfThatHistoryWasNotKept() {
+    shown = new Heartbeat(1, 1, 1);
+    mayBeStale = true;
+
     assertThat(open()).as("the balance that nobody could look up").hasSize(1);
   }
 

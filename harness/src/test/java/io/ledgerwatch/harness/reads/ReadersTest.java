@@ -825,6 +825,26 @@ class ReadersTest {
   }
 
   @Test
+  void aBacklogAfterTheLoadStaysOwedIfTheCopyRefusesToGiveItsRows() {
+    sharded = false;
+    start(1, CopyKind.MEMBER, false);
+    run(Specs.LOAD.toMillis());
+    underLoad = false;
+    run(500);
+
+    transfer(200_000);
+    store.misread =
+        (copy, key, asked) -> {
+          throw new StoreException(StoreException.Kind.UNAVAILABLE, "busy");
+        };
+    run(1000);
+    store.misread = MisreadStore.NONE;
+    run(3000);
+
+    assertThat(facts.areas()).isNotEmpty().allMatch(AreaReading::owesABacklog);
+  }
+
+  @Test
   void theHeartbeatsInABacklogTellItsLengthIfTheCopyNeverStoodStill() {
     sharded = false;
     start(1, CopyKind.MEMBER, false);

@@ -122,6 +122,22 @@ public final class MemberRollbackSchedule extends RunSchedule {
     return entry.summary().contains("or " + MEMBER + " went back");
   }
 
+  /** One entry may leave the side open. If it is the only one, its bounds must hold the loss. */
+  private void judgeEitherSide(RunState report, boolean alone) {
+    List<Finding> open =
+        report.findings().stream().filter(MemberRollbackSchedule::isOnEitherSide).toList();
+    Finding entry = open.get(0);
+    long first = lost.get(0).version();
+    require(
+        open.size() == 1
+            && entry.kind().equals(Kind.LOST_HISTORY.label())
+            && !entry.firstProven()
+            && (!alone || (entry.goodThrough() < first && backup < entry.badAt())),
+        Invariant.RIGHT_FINDING,
+        "not one unproven loss on either side, around " + first,
+        report);
+  }
+
   private boolean isVerified(Commit commit) {
     return states().stream()
         .allMatch(state -> state.verifiedThrough().getOrDefault(MEMBER, 0L) >= commit.version());
@@ -146,6 +162,7 @@ public final class MemberRollbackSchedule extends RunSchedule {
         report.findings().stream().filter(one -> tokens || !isOnEitherSide(one)).toList();
     if (blaming.size() < report.findings().size()) {
       world.mark("either side");
+      judgeEitherSide(report, blaming.isEmpty());
       if (blaming.isEmpty()) {
         return;
       }
