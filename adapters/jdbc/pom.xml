@@ -49,6 +49,13 @@
       <version>2.7.4</version>
       <scope>test</scope>
     </dependency>
+    <!-- One whose repeatable read takes the snapshot of each table at its own first read. -->
+    <dependency>
+      <groupId>com.h2database</groupId>
+      <artifactId>h2</artifactId>
+      <version>2.3.232</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -52,16 +52,24 @@ final class DialectProbe {
     } catch (SQLException e) {
       requireOpen(connection, e);
       if (!dialect().lists("missing_table", e)) {
-        // Some databases give one SQLSTATE for most errors, so the vendor's code is the safer.
-        String code = e.getErrorCode() == 0 ? e.getSQLState() : "" + e.getErrorCode();
+        String codes = dialect().text("missing_table") + ", " + narrowestCode(e);
         faults.add(
-            "a read of a table that is not there gave \"%s\"; if that only says that there is no such table, add %s to the dialect's key missing_table"
-                .formatted(firstLine(e), code));
-        tables =
-            tables.in(
-                dialect().with("missing_table", dialect().text("missing_table") + "," + code));
+            "a read of a table that is not there gave \"%s\"; if that only says that there is no such table, set the dialect's key missing_table to %s"
+                .formatted(firstLine(e), codes));
+        tables = tables.in(dialect().with("missing_table", codes));
       }
     }
+  }
+
+  /**
+   * Some databases give one SQLSTATE for most errors, and in others the vendor's code is only a
+   * severity. A subclass of 42, the errors in a statement's text and names, says the most.
+   */
+  private static String narrowestCode(SQLException failure) {
+    String state = String.valueOf(failure.getSQLState());
+    return failure.getErrorCode() == 0 || state.matches("42(?!000)...")
+        ? state
+        : Integer.toString(failure.getErrorCode());
   }
 
   private void tryKey(Connection connection, String key, List<String> statements)

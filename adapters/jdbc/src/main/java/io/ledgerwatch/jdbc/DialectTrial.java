@@ -79,16 +79,17 @@ record DialectTrial(JdbcServer writer, JournalTables tables, Journal runs) {
     }
   }
 
+  /** The later row comes before the snapshot has read its table, as it may in a run. */
   private void requireStillSnapshot() {
+    List<String> before = writer.call(JdbcServer.USUAL, this::bodies);
     writer.run(
         JdbcServer.USUAL,
         connection -> {
           tables.beginSnapshot(connection);
-          List<String> before = bodies(connection);
           insert(writer.bookkeeping(), "later");
           if (!bodies(connection).equals(before)) {
             throw new IllegalArgumentException(
-                "the dialect's begin_snapshot must begin a transaction that sees no later commit");
+                "the dialect's begin_snapshot must begin a transaction that sees no later commit, even in a table that it has not read yet");
           }
         });
   }

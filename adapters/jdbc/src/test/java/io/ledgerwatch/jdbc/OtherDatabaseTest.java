@@ -120,6 +120,26 @@ class OtherDatabaseTest {
   }
 
   @Test
+  void aSnapshotThatHoldsEachTableOnlyFromItsFirstReadIsRefused() throws IOException {
+    assertThatThrownBy(() -> adapter.claim(h2("missing_table = 42S02, 42S04"), NEEDS))
+        .hasMessageContaining("begin_snapshot must");
+    StoreSettings manuals =
+        h2(
+            """
+            begin_snapshot = SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SNAPSHOT
+            missing_table = 42S02, 42S04
+            """);
+    adapter.claim(manuals, NEEDS);
+    adapter.remove(manuals);
+  }
+
+  @Test
+  void theRefusalGivesTheWholeLineForAMissingTableWithItsSqlstate() {
+    assertThatThrownBy(() -> adapter.claim(h2(""), NEEDS))
+        .hasMessageContaining("key missing_table to 42S02, 42S04");
+  }
+
+  @Test
   void aSparseTableIsPagedAndComparedInStandardSql() throws IOException {
     StoreSettings settings = settings("");
     adapter.claim(settings, NEEDS);
@@ -211,6 +231,12 @@ class OtherDatabaseTest {
     return Sql.text(
         administrator,
         "SELECT schema_name FROM information_schema.schemata WHERE schema_name = 'BANK'");
+  }
+
+  private StoreSettings h2(String lines) throws IOException {
+    Path dialect = Files.writeString(dir.resolve("h2.properties"), lines);
+    String h2 = "jdbc:h2:mem:" + UUID.randomUUID() + "{endpoint};DB_CLOSE_DELAY=-1";
+    return settings("").withOptions(Map.of("dialect", dialect.toString(), "url", h2));
   }
 
   private StoreSettings settings(String line) throws IOException {
