@@ -329,6 +329,28 @@ class OwnChecksTest extends OnASharedServer {
         .hasMessageContaining("depend on who reads them");
   }
 
+  /** From release 18 the function gives null to a role that may not read the sequence. */
+  @Test
+  void aCheckThatAsksForASequencesLastValueIsRefused() throws Exception {
+    server.execute("CREATE SEQUENCE counted; GRANT SELECT ON counted TO PUBLIC");
+
+    assertThatThrownBy(
+            () -> ADAPTER.prepareCheck(settings, query("select pg_sequence_last_value('counted')")))
+        .hasMessageContaining("through the function pg_sequence_last_value");
+  }
+
+  @Test
+  void aCheckThatReadsAForeignTableThroughItsParentIsRefused() throws Exception {
+    server.execute(
+        """
+        CREATE EXTENSION file_fdw; CREATE SERVER files FOREIGN DATA WRAPPER file_fdw;
+        CREATE TABLE archive (id int) PARTITION BY LIST (id); GRANT SELECT ON archive TO PUBLIC;
+        CREATE FOREIGN TABLE far PARTITION OF archive DEFAULT SERVER files OPTIONS (filename '/dev/null')""");
+
+    assertThatThrownBy(() -> ADAPTER.prepareCheck(settings, query("select from archive")))
+        .hasMessageFindingMatch("through the foreign table .*far");
+  }
+
   @Test
   void aCheckMayCallParsedFunctionsAndThoseOfTheServerThatWorkOnValues() throws Exception {
     server.execute("CREATE FUNCTION doubled(n bigint) RETURNS bigint RETURN 2 * n");

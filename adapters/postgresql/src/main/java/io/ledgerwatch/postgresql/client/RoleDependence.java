@@ -15,15 +15,17 @@ import java.util.Optional;
 record RoleDependence(SchemaNames layout) {
   /**
    * The trees of the check, of the views that it reads, and of its functions' default arguments and
-   * parsed bodies. An aggregate leads to the functions that it is made of.
+   * parsed bodies. An aggregate leads to the functions that it is made of, and a table to its
+   * partitions and children.
    */
   private static final String REACHED =
       """
       WITH RECURSIVE reached (kind, id, tree) AS (
           SELECT 'check', oid, prosqlbody::text FROM pg_proc WHERE oid = ?::regproc
         UNION SELECT used.kind, used.id, CASE used.kind
-            WHEN 'relation' THEN (SELECT ev_action::text FROM pg_rewrite JOIN pg_class c ON c.oid = ev_class
-              WHERE ev_class = used.id AND ev_type = '1' AND relkind = 'v')
+            WHEN 'relation' THEN concat((SELECT ev_action::text FROM pg_rewrite JOIN pg_class c ON c.oid = ev_class
+                WHERE ev_class = used.id AND ev_type = '1' AND relkind = 'v'),
+              (SELECT string_agg(' :relid ' || inhrelid, '') FROM pg_inherits WHERE inhparent = used.id))
             ELSE (SELECT concat(proargdefaults, CASE WHEN NOT prosecdef THEN prosqlbody END, (
                 SELECT string_agg(' :funcid ' || refobjid, '') FROM pg_depend WHERE prokind = 'a'
                   AND (classid, objid, refclassid) = (p.tableoid, p.oid, p.tableoid)))
@@ -45,7 +47,8 @@ record RoleDependence(SchemaNames layout) {
    *   <li>the server's functions on times, numbers, JSON and values of any type. They are not
    *       immutable only because they follow settings, which the login and the role share;
    *   <li>the server's information functions, except for its questions of yes or no about an
-   *       object. Lists and statistics are whole only for a monitor.
+   *       object, and those that give a sequence's value or else null. Lists and statistics are
+   *       whole only for a monitor.
    * </ul>
    *
    * <p>In a tree, {@code USER} and its synonyms are the value functions of the type {@code name},
@@ -59,8 +62,8 @@ record RoleDependence(SchemaNames layout) {
       UNION SELECT format('the function %s', p.oid::regproc), informs
         FROM reached JOIN pg_proc p ON p.oid = id JOIN pg_language l ON l.oid = prolang,
           LATERAL (SELECT p.oid < 16384) AS server (own),
-          LATERAL (SELECT own AND proname ^@ 'pg_' AND (prorettype <> 'bool'::regtype OR pronargs = 0))
-            AS information (informs)
+          LATERAL (SELECT own AND proname ^@ 'pg_' AND (prorettype <> 'bool'::regtype OR pronargs = 0)
+            AND proname NOT IN ('pg_sequence_last_value', 'pg_get_sequence_data')) AS information (informs)
         WHERE kind = 'function' AND NOT prosecdef AND prosqlbody IS NULL AND NOT CASE
           WHEN NOT own AND lanname NOT IN ('c', 'internal') THEN false
           WHEN provolatile = 'i' OR prorettype = 'void'::regtype
