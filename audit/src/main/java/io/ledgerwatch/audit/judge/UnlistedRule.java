@@ -46,11 +46,10 @@ public final class UnlistedRule {
 
   private static boolean explains(Setting setting, Transfer transfer, RowExhibit row) {
     long leg = transfer.move(row.key());
-    return leg != 0
-        && RowRule.anomalies(setting, row).stream()
-            .filter(Anomaly::isDamageAtRest)
-            .flatMap(anomaly -> anomaly.accounts().stream())
-            .anyMatch(account -> movedBy(account, row.copy(), leg));
+    return RowRule.anomalies(setting, row).stream()
+        .filter(Anomaly::isDamageAtRest)
+        .flatMap(anomaly -> anomaly.accounts().stream())
+        .anyMatch(account -> movedBy(account, row.copy(), leg));
   }
 
   private static boolean movedBy(Finding.Account account, String copy, long leg) {

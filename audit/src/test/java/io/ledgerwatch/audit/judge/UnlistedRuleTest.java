@@ -50,6 +50,19 @@ class UnlistedRuleTest {
     assertThat(UnlistedRule.explains(JUDGE, FIVE, row(1, Source.READ, "95"))).isFalse();
   }
 
+  @Test
+  void aTransferDoesNotExplainARowThatShouldNotExist() {
+    RowExhibit added =
+        new RowExhibit(
+            "b",
+            2,
+            List.of(
+                new Observation(Source.CHECKED, "b", 10, true, null),
+                new Observation(Source.BEFORE, "b", 29, true, "5")));
+
+    assertThat(UnlistedRule.explains(JUDGE, FIVE, added)).isFalse();
+  }
+
   private static RowExhibit row(long account, Source source, String value) {
     return new RowExhibit(
         "b",
