@@ -29,6 +29,8 @@ The first three steps were timed on five cores of a busy machine, with one shard
 | one thread for each storage node | 0.50 |
 | history as encoded blocks | 0.41 |
 
+The third run was disturbed by a dip in its rate, which flatters it. So the last two steps together are surer than either.
+
 The others ran on 32 AMD EPYC cores for 25 s, once each, with the harness's own gains of the time. The rate is that of the last third of the load. The host had other tenants, so the last column gives the seconds that the machine's cores waited for it.
 
 | build and settings | in flight | a second | commit | busiest threads | waited |
@@ -43,12 +45,12 @@ The others ran on 32 AMD EPYC cores for 25 s, once each, with the harness's own 
 | one log group, the compiler's usual thresholds, and those lower priorities | 168,000 | 1,369,000 | 66% | 40%, 51% | 43 |
 
 In the first six rows the rate follows the waiting for the host more closely than any setting. So preallocation, priorities and two entries are not shown to gain anything, and were not kept.
-The split halved the sequencer's time for a commit, from 0.6 to 0.3 µs. With the usual thresholds, the network threads of every role took 10 to 35% less, so a large machine now has them.
+The split halved the sequencer's time for a commit, from 0.6 to 0.3 µs. In the run with the usual thresholds, the network threads took 10 to 35% less than in the row before. That run differed in other ways too, but a large machine has cores to spare for compiling, and now has those thresholds.
 Decoding on the helpers, eight entries in flight and rounds of 5,000 were reasoned from these runs, and not timed by themselves.
 
 ## Each role beside its roofline
 
-These are µs of CPU for each committed transfer. The roofline counts socket bytes, wake-ups, allocation and cache misses at the unit costs that were measured on that machine. "Now" is the last row above, without the compilers' threads.
+These are µs of CPU for each committed transfer. The roofline counts socket bytes, wake-ups, allocation and cache misses at the unit costs that were measured on that machine. "Now" is the last row above, less about 0.7 and 0.1 for the compilers' threads, which were still busy.
 
 | role | roofline | 0.5.0 | now |
 |---|---|---|---|
