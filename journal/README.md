@@ -45,6 +45,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Checks run as the ledger's role](checks-run-as-the-role.md) | On PostgreSQL no check ever has the login's rights, and one that would see fewer rows is refused. | |
 | [Cheaper reading](cheaper-reading.md) | What each change to the readers and to listing history gained. | |
 | [Own rows, and one tally](own-rows-and-one-tally.md) | What sending a shard only its rows, and tallying equal histories once, gained. | |
+| [The path of a row](path-of-a-row.md) | Text is parsed once or not at all, equal answers are tallied once, and twice as much is in flight. | |
 
 ## Workers and the intent log
 
