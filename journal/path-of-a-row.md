@@ -16,7 +16,13 @@ Every JVM was profiled with async-profiler, on 32 AMD EPYC cores at top speed an
 
 Microseconds of CPU for each committed transfer, in the last 40% of a run of `examples/benchmark.toml` on 32 cores.
 
-TABLE
+| role | roofline | 0.5.0, at 815,000 a second | now, at 1,170,000 |
+|---|---|---|---|
+| workers | 0.8 | 3.6 | 2.7 |
+| the intent log | 0.6 | 2.1 | 1.7 |
+| auditors | 1.7 | 6.3 | 3.7 |
+
+The last column is one run of 25 s, on ce4ce743 with more in flight. It comes before the changes to the log's cursors, to the hash of a balance and to the slices of listings. Part of its gain is fixed costs that are spread over more transfers.
 
 ## What each change gained by itself
 
@@ -39,7 +45,7 @@ The other changes show only in whole runs. Like runs differ by a tenth, and each
 
 | change | gain |
 |---|---|
-| 24,000 attempts in flight on each node, in rounds of 8,192, with 512 slots in a ring | from 800,000 to 1,240,000 committed a second, once the store was quicker. Of the attempts, 73% commit, against 81% |
+| 24,000 attempts in flight on each node, in four rounds, with larger rings of slots | from 800,000 to 1,240,000 committed a second, once the store was quicker. Of the attempts, 73% commit, against 81% |
 | a cursor of the log keeps its open intents and latest commits as arrays | the collector had been 14% of a log node, with two pauses of 21 ms a second. The gain was not timed apart |
 | one network thread, on which the workers run too | from 1.76 to 1.65 cores at 60,000 a second |
 | two worker nodes for 60,000 a second, in place of up to six | from 2.77 to 2.26 cores on 0.5.0, against four nodes |
@@ -48,7 +54,29 @@ The other changes show only in whole runs. Like runs differ by a tenth, and each
 
 No check reads less than it did. Both listings of history remain, and every byte of every copy's answer is tallied or compared.
 
-RESULTS
+## At 60,000 a second
+
+Three runs each, side by side on one machine of 32 AMD EPYC cores, with cores given out by `taskset`.
+
+| plan | cores | result |
+|---|---|---|
+| `examples/full.toml` | 4 for everything | All three **pass**, and verify 51,000 to 52,000 a second over the five minutes. The last two minutes run at 60,000, on 3.2 to 3.3 cores. |
+| the five faults of `examples/night.toml`, brought into five minutes | 2 for the harness, 4 for the store | **Missed.** All three verify every transfer, but only 41,000 to 43,000 a second, and end inconclusive for too little load. The last two minutes run at 61,000 to 63,000, and the harness then takes 1.77 cores. |
+
+The host was crowded during those six runs. Both plans lose their load at the start: the first minute runs at about a third of the rate.
+The likely cause is that eight JVMs compile on the same two cores, which took 40 to 50 CPU-seconds in the first two minutes of like runs. A whole night would spread that loss, but none was run.
+Code that a restarted node need not compile again would gain more here than any further work on rows.
+
+The waits were measured with eight cores for each run, at skew 0.6. These are the slowest 1% in milliseconds, as the median and range of three runs, which all passed.
+
+| | 0.5.0 | now |
+|---|---|---|
+| 60 s with no fault | 60 (48 to 70) | **28** (27 to 35) |
+| 70 s in which six nodes are paused or killed in turn, for 3 s each | 114 (95 to 120) | **66** (60 to 79) |
+| the worse of a killed worker and a killed lead auditor | 30 (30 to 42) | 27 (25 to 29) |
+| the worse of a paused worker and a paused log node | 53 (31 to 60) | 44 (40 to 59) |
+| a paused storage node of the primary | 35 (30 to 35) | 25 (19 to 25) |
+| the paused commit leader | 585 (557 to 614) | 581 (548 to 602) |
 
 ## What gave nothing
 
@@ -70,6 +98,7 @@ Outcomes could wait for the next round's intents, which would halve the log's me
 
 - That rows would have to be binary, and buffers reused. Decimal text is what real stores hold, and once it is read a word at a time, parsing is about a twentieth of an auditor. Not parsing at all gained more than parsing faster.
 - That the log's objects cost most as they were made. Removing them gained 7% in decoding. They cost as they survived.
+- That 24,000 in flight could go in rounds of 8,192. Only two such rounds fit, so a third of the limit went unused.
 - The first hash of long texts used the caller's state as a factor. A test that flips each bit found collisions for a small state, so both factors now take a mixed secret.
 
 ## What stands in the way
