@@ -3,8 +3,17 @@ CREATE TABLE account (id bigint PRIMARY KEY, balance bigint NOT NULL CHECK (bala
 
 CREATE TABLE hold (escrow bigint PRIMARY KEY, payer bigint NOT NULL, amount bigint NOT NULL);
 
+CREATE TABLE seen_request (id varchar(64) PRIMARY KEY);
+
 DELIMITER //
-CREATE FUNCTION pay(request varchar(64), accounts json, amounts json)
+CREATE FUNCTION is_new(request varchar(64))
+RETURNS boolean MODIFIES SQL DATA
+BEGIN
+  INSERT IGNORE INTO seen_request VALUES (request);
+  RETURN ROW_COUNT() > 0;
+END //
+
+CREATE FUNCTION post(accounts json, amounts json)
 RETURNS boolean MODIFIES SQL DATA
 BEGIN
   DECLARE leg int DEFAULT 0;
@@ -21,14 +30,25 @@ BEGIN
   RETURN true;
 END //
 
+CREATE FUNCTION move(source bigint, target bigint, amount bigint)
+RETURNS boolean MODIFIES SQL DATA
+RETURN post(concat('[', source, ',', target, ']'), concat('[', -amount, ',', amount, ']')) //
+
+CREATE FUNCTION pay(request varchar(64), accounts json, amounts json)
+RETURNS boolean MODIFIES SQL DATA
+RETURN IF(is_new(request), post(accounts, amounts), true) //
+
 CREATE FUNCTION transfer(request varchar(64), source bigint, target bigint, amount bigint)
 RETURNS boolean MODIFIES SQL DATA
-RETURN pay(request, concat('[', source, ',', target, ']'), concat('[', -amount, ',', amount, ']')) //
+RETURN IF(is_new(request), move(source, target, amount), true) //
 
 CREATE FUNCTION place_hold(request varchar(64), wanted bigint, source bigint, rival bigint, asked bigint)
 RETURNS boolean MODIFIES SQL DATA
 BEGIN
   DECLARE found int;
+  IF NOT is_new(request) THEN
+    RETURN true;
+  END IF;
   -- Both escrow accounts are locked, so the two holds of one limit are placed in turn.
   SELECT count(*) INTO found FROM account WHERE id IN (wanted, rival) FOR UPDATE;
   SELECT count(*) INTO found FROM hold WHERE escrow IN (wanted, rival) FOR UPDATE;
@@ -36,19 +56,22 @@ BEGIN
     RETURN false;
   END IF;
   INSERT INTO hold VALUES (wanted, source, asked);
-  RETURN transfer(request, source, wanted, asked);
+  RETURN move(source, wanted, asked);
 END //
 
 CREATE FUNCTION capture_hold(request varchar(64), ended bigint, payee bigint)
 RETURNS boolean MODIFIES SQL DATA
 BEGIN
   DECLARE source, held bigint;
+  IF NOT is_new(request) THEN
+    RETURN true;
+  END IF;
   SELECT max(payer), max(amount) INTO source, held FROM hold WHERE escrow = ended FOR UPDATE;
   IF held IS NULL THEN
     RETURN false;
   END IF;
   DELETE FROM hold WHERE escrow = ended;
-  RETURN transfer(request, ended, coalesce(payee, source), held);
+  RETURN move(ended, coalesce(payee, source), held);
 END //
 
 CREATE FUNCTION void_hold(request varchar(64), ended bigint)

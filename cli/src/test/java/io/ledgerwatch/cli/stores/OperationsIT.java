@@ -67,7 +67,7 @@ class OperationsIT {
     expectPass(
         "mariadb-replicas.toml",
         BANK,
-        LOAD.formatted(",shared_limits=true,style='custom'"),
+        LOAD.formatted(",shared_limits=true,style='custom',repeat=0.02"),
         "store.options.setup=" + LEDGERS.resolve("mysql-cards.sql"));
   }
 
