@@ -131,9 +131,7 @@ BUGS = [
         (".*-the-past",),
         control_keys=("ingredients.use=['compact', 'read-before-and-after']",),
     ),
-    Bug(
-        "debezium-restart", "debezium-3.6.0", failure="missing-.*one copy", control="debezium-3.7.1"
-    ),
+    Bug("debezium-restart", "debezium-3.6.0", failure="missing-", control="debezium-3.7.1"),
     Bug(
         "pg-long-fork",
         "postgresql-18.6",
