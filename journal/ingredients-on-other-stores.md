@@ -25,6 +25,7 @@
 - **The first statement for a fractured read wrote one of ten accounts.** Hot accounts are scattered, so that row seldom changed. It now writes a seventh of up to 2,000, and failed at its second try.
 - **Ten accounts starve a seed on MongoDB,** which refuses a write where a SQL server would wait. One seed committed 178 transfers, where a pass needed 181, and we blamed its slow spellings. The next had none, and committed 84, with 91% of its attempts refused. That size is no longer drawn there.
 - **A cloned MySQL member did not survive a loss of power.** The server makes new keys as it first starts, does not sync them, and then refuses the empty files. The member's script now removes those.
+- **MySQL has no partitions in a shared tablespace,** so a seed that drew both was refused. A plain script then applied all shapes in random orders, 35 times on MySQL 9.6.0 and 82 on MariaDB, and met no conflict among them that the files do not declare.
 - **A job's `OPTIMIZE` can fail and still succeed as a statement.** The error is a row of its answer, so the adapter reads those rows.
 
 ## Measured
