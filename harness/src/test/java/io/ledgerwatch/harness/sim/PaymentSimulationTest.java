@@ -22,6 +22,7 @@ import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Commit;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Teller.Flaw;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -74,6 +75,21 @@ class PaymentSimulationTest {
     assertThat(Schedules.requireAllHold(36, flawed()))
         .containsKeys(Stream.of(Flaw.values()).map(flaw -> "found " + flaw).toArray(String[]::new))
         .containsKeys("replayed", "a check as an effect", "new leader");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "two strikes of one flaw that look different are not grouped",
+      failsWith = "not one entry")
+  void aFlawThatShowsAsTwoKindsAtSharedPositionsIsOneEntry() {
+    Schedules.requireStillHold(seed -> ((RunSchedule) flawed().apply(seed)).hurrying(), 19);
+  }
+
+  @Test
+  @KnownIssue(value = "the cause is not known", failsWith = "(?s)no pass.*history-lost")
+  void aSoundStorePassesThoughEveryCopysHistoryIsReplacedEarlyOn() {
+    Schedules.requireStillHold(
+        seed -> new SoundSchedule(seed, PaymentSimulationTest::checked).hurrying(), 4);
   }
 
   @Test
