@@ -257,7 +257,7 @@ final class DoubtAudit {
   }
 
   private void ask(Case one, long checked) {
-    List<Piece> pieces = history(one, checked);
+    List<Piece> pieces = history(one, one.isOfALeg() ? beforeALaterGap(one, checked) : checked);
     one.state = State.ASKING;
     loop.when(
         one.isOfALeg() ? readForALeg(one, pieces) : readForABalance(one, pieces),
@@ -270,6 +270,16 @@ final class DoubtAudit {
             clear(one);
           }
         });
+  }
+
+  /** The last window of the unbroken history that passes the read; else {@code checked}. */
+  private long beforeALaterGap(Case one, long checked) {
+    return kept.subMap(one.through(), true, checked, true).values().stream()
+        .filter(window -> window.histories.containsKey(one.copy()))
+        .takeWhile(window -> !window.history(one.copy()).isGap())
+        .mapToLong(Window::ordinal)
+        .max()
+        .orElse(checked);
   }
 
   private CompletableFuture<Runnable> readForALeg(Case one, List<Piece> pieces) {

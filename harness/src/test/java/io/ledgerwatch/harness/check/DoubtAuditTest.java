@@ -48,6 +48,7 @@ class DoubtAuditTest {
   private boolean mayBeStale;
   private boolean usual = true;
   private boolean copyAnswers = true;
+  private boolean hasALaterGap;
   private Heartbeat shown = new Heartbeat(2, 2, 2);
   private CopyState state = CopyState.UNKNOWN;
 
@@ -65,6 +66,23 @@ class DoubtAuditTest {
     change(5, SLOT, null, "0 2 1 1");
     change(6, 1, "997", "998");
     assertThat(isFiled()).isFalse();
+  }
+
+  @Test
+  void aGapAfterTheReadLeavesTheHistoryThatClearsIt() {
+    hasALaterGap = true;
+    change(5, 1, "997", "998");
+    change(5, SLOT, null, "0 2 1 1");
+    change(6, 1, "998", "997");
+
+    assertThat(open()).isEmpty();
+  }
+
+  @Test
+  void aGapAfterTheReadLeavesTheHistoryThatProvesItWrong() {
+    hasALaterGap = true;
+
+    theReadIsWrongIfItsCommitMadeThatChange();
   }
 
   private void change(long version, long key, String before, String after) {
@@ -183,7 +201,14 @@ class DoubtAuditTest {
         .thenReturn(
             CompletableFuture.failedFuture(
                 new StoreException(StoreException.Kind.UNAVAILABLE, "away")))
-        .thenReturn(completedFuture(new Capture(List.of(), List.of(history))));
+        .then(
+            call ->
+                completedFuture(
+                    new Capture(
+                        List.of(),
+                        call.<List<Piece>>getArgument(0).isEmpty()
+                            ? List.of()
+                            : List.of(history))));
     when(auditors.state("a"))
         .thenReturn(
             copyAnswers
@@ -203,6 +228,11 @@ class DoubtAuditTest {
 
     DoubtAudit doubts = new DoubtAudit(node, auditors, windows, keeper);
     doubts.marked(end);
+    if (hasALaterGap) {
+      Window gap = new Window(new Heartbeat(3, 3, 9), 0, 10, true);
+      gap.histories.put("a", TalliedRead.GAP);
+      doubts.marked(gap);
+    }
     WrongReads.Row row = new WrongReads.Row(WrongReads.How.RECEIPT, 1, 0, "997", "998");
     WrongReads reads = new WrongReads("a", 1, 0, List.of(row));
     ReadDoubt doubt =
@@ -211,7 +241,8 @@ class DoubtAuditTest {
         Facts.of(
             Suspicions.NONE.with(
                 new Suspicion("worker", 1, "a", 0, mayBeStale ? ofAStaleRead(shown) : doubt))));
-    node.every(Duration.ofMillis(100), () -> doubts.advance(copy -> mayBeStale ? 4 : 2));
+    node.every(
+        Duration.ofMillis(100), () -> doubts.advance(copy -> mayBeStale || hasALaterGap ? 4 : 2));
     world.run(Duration.ofSeconds(5));
     return keeper.facts().part(Suspicions.NONE).open();
   }
