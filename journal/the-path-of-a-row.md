@@ -48,16 +48,30 @@ In the first six rows the rate follows the waiting for the host more closely tha
 The split halved the sequencer's time for a commit, from 0.6 to 0.3 µs. In the run with the usual thresholds, the network threads took 10 to 35% less than in the row before. That run differed in other ways too, but a large machine has cores to spare for compiling, and now has those thresholds.
 Decoding on the helpers, eight entries in flight and rounds of 5,000 were reasoned from these runs, and not timed by themselves.
 
-## Each role beside its roofline
+## The result, and each role beside its roofline
 
-These are µs of CPU for each committed transfer. The roofline counts socket bytes, wake-ups, allocation and cache misses at the unit costs that were measured on that machine. "Now" is the last row above, less about 0.7 and 0.1 for the compilers' threads, which were still busy.
+`examples/benchmark.toml` ran for its 60 s, three times on each build in turn, on a quiet host. All six runs passed. The gain includes that of the harness.
+
+| | 0.5.0 | `b8695631` |
+|---|---|---|
+| verified a second | 743,000, 868,000, 869,000 | 1,454,000, 1,530,000, 1,494,000 |
+| committed a second in the last third | 899,000 to 964,000 | 1,705,000 to 1,753,000 |
+| the slowest 1% of waits | 55 to 77 ms | 66 to 71 ms |
+
+That is 1.72 times as many, so **the aim of twice was missed.** The new build takes about 20 s to reach its rate.
+
+The next table gives the median µs of CPU for each committed transfer, in the last third of those runs. The roofline counts the socket bytes, wake-ups, allocation and cache misses of 0.5.0, at unit costs that were measured on that machine.
 
 | role | roofline | 0.5.0 | now |
 |---|---|---|---|
-| storage nodes, four copies | 2.1 | 9.3 | 4.8 |
-| commit nodes | 0.8 | 2.6 | 1.9 |
+| storage nodes, four copies | 2.1 | 8.0 | 4.3 |
+| commit nodes | 0.8 | 2.2 | 1.7 |
+| auditors | 1.7 | 5.1 | 2.6 |
+| workers | 0.8 | 2.8 | 2.4 |
+| log nodes | 0.6 | 1.7 | 1.3 |
+| all | 6.0 | 19.9 | 12.2 |
 
-A third of the attempts abort at this rate, and their reads and requests are in these figures.
+No thread is over 60% busy, and 21 of the 32 cores are in use.
 
 ## Wrong guesses
 
