@@ -56,3 +56,5 @@ It showed as damage to two accounts whose balances were right. A chain of counte
 ## Gateways
 
 Listing each gateway as a copy gave a pass "on three replicas" for a store that had one. So all gateways are one copy, and new connections take turns among them. A database with no sequence takes its ids from the monotonic clock of the one machine that writes. Clocks of several machines could put a hot row's commits in the wrong order.
+
+An example for Apache Ignite 3 does not work yet: its run stalled after one node was killed, and the cause is not known. It is kept as [a patch](ignite-example.patch).

@@ -1,4 +1,4 @@
-# The path of a row through the reference store
+# The path of a row in the store
 
 ## The problem
 
