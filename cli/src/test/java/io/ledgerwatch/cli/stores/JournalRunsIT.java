@@ -117,16 +117,18 @@ class JournalRunsIT {
             "checks=[{name='none', query='SELECT id FROM account WHERE balance < 0'}]")) {
       servers.sql(
           PRIMARY,
-          "CREATE TRIGGER ledgerwatch.frozen BEFORE UPDATE ON ledgerwatch.account FOR EACH ROW IF NEW.id % 4 = 0 THEN SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = 'frozen'; END IF");
+          "CREATE TRIGGER ledgerwatch.frozen BEFORE UPDATE ON ledgerwatch.account FOR EACH ROW IF NEW.id % 4 = 0 AND NEW.balance < OLD.balance + 1000 THEN SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = 'frozen'; END IF");
       await()
           .atMost(Duration.ofMinutes(1))
           .ignoreExceptions()
           .until(() -> visitor.report().at("/coverage/errors").toString().contains("frozen"));
-      servers.sql(REPLICA, "UPDATE ledgerwatch.account SET balance = balance + 7 WHERE id = 321");
+      // The account is frozen, so no transfer can write over the edit before a snapshot reads it.
+      servers.sql(
+          REPLICA, "UPDATE ledgerwatch.account SET balance = balance + 1007 WHERE id = 320");
       assertThat(run.expect(1)).containsPattern("error +[0-9,]+ of the store's replies: .*frozen");
       JsonNode finding = visitor.report().at("/violations/0");
       assertThat(Run.texts(finding.get("copies"))).containsExactly("copy");
-      assertThat(finding.at("/accounts/0/account").asLong()).isEqualTo(321);
+      assertThat(finding.at("/accounts/0/account").asLong()).isEqualTo(320);
     }
   }
 

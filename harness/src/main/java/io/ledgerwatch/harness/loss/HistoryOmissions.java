@@ -14,7 +14,9 @@ import io.ledgerwatch.harness.search.Looks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Once several accounts of a copy have changed with no commit, looks whether they are those of one
@@ -26,8 +28,8 @@ final class HistoryOmissions {
   private final CopySource source;
   private final String copy;
   private final Looks looks;
-  private List<Long> asked = List.of();
-  private List<Long> answered = List.of();
+  private Set<RowExhibit> asked = Set.of();
+  private Set<RowExhibit> answered = Set.of();
 
   HistoryOmissions(CopySource source, String copy) {
     this.source = source;
@@ -39,21 +41,20 @@ final class HistoryOmissions {
     return !looks.isOwed(() -> asked.equals(answered));
   }
 
-  /** Starts a look, if rows have been found wrong since the last. */
+  /**
+   * Starts a look, if more is known of the wrong rows than at the last. A row explains nothing
+   * until a later read or change has shown that it is stored so.
+   */
   void advance() {
-    List<Long> keys =
-        rows().stream()
-            .filter(row -> row.unlisted() == null)
-            .map(RowExhibit::key)
-            .sorted()
-            .toList();
-    asked = keys.size() < 2 ? answered : keys;
+    Set<RowExhibit> open =
+        rows().stream().filter(row -> row.unlisted() == null).collect(Collectors.toSet());
+    asked = open.size() < 2 ? answered : open;
     if (!idle()) {
-      looks.start(true, () -> look(keys));
+      looks.start(true, () -> look(open));
     }
   }
 
-  private CompletableFuture<Void> look(List<Long> keys) {
+  private CompletableFuture<Void> look(Set<RowExhibit> open) {
     Map<Long, Long> floors = Unverified.floors(source.audit().progress().join());
     KeyRange slots = KeyRange.table(Keys.RECEIPTS);
     long verified =
@@ -72,7 +73,7 @@ final class HistoryOmissions {
                     .thenAcceptAsync(
                         tail -> {
                           if (now.isPresent() && tail.isPresent()) {
-                            answered = keys;
+                            answered = open;
                             tail.get().unlisted(RowSearch.values(now.get())).stream()
                                 .filter(
                                     one -> one.sequence() >= floors.getOrDefault(one.stream(), 0L))
