@@ -208,6 +208,7 @@ class JournalRunsIT {
         .run(
             chosen,
             "load.style=read-write",
+            "harness.worker_nodes=2",
             "bank.accounts=20",
             "load.workers=32",
             "load.rate=500",
