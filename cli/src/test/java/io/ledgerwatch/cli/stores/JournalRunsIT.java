@@ -117,14 +117,15 @@ class JournalRunsIT {
             "checks=[{name='none', query='SELECT id FROM account WHERE balance < 0'}]")) {
       servers.sql(
           PRIMARY,
-          "CREATE TRIGGER ledgerwatch.frozen BEFORE UPDATE ON ledgerwatch.account FOR EACH ROW IF NEW.id % 4 = 0 AND NEW.balance < OLD.balance + 1000 THEN SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = 'frozen'; END IF");
+          "CREATE TRIGGER ledgerwatch.frozen BEFORE UPDATE ON ledgerwatch.account FOR EACH ROW IF NEW.id % 4 = 0 AND NEW.balance < OLD.balance + 6 THEN SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = 'frozen'; END IF");
       await()
           .atMost(Duration.ofMinutes(1))
           .ignoreExceptions()
           .until(() -> visitor.report().at("/coverage/errors").toString().contains("frozen"));
+      String trigger = "SELECT 1 FROM information_schema.triggers WHERE trigger_name = 'frozen'";
+      await().atMost(Duration.ofMinutes(1)).until(() -> !servers.sql(REPLICA, trigger).isEmpty());
       // The account is frozen, so no transfer can write over the edit before a snapshot reads it.
-      servers.sql(
-          REPLICA, "UPDATE ledgerwatch.account SET balance = balance + 1007 WHERE id = 320");
+      servers.sql(REPLICA, "UPDATE ledgerwatch.account SET balance = balance + 7 WHERE id = 320");
       assertThat(run.expect(1)).containsPattern("error +[0-9,]+ of the store's replies: .*frozen");
       JsonNode finding = visitor.report().at("/violations/0");
       assertThat(Run.texts(finding.get("copies"))).containsExactly("copy");
@@ -208,7 +209,8 @@ class JournalRunsIT {
         .run(
             chosen,
             "load.style=read-write",
-            "harness.worker_nodes=2",
+            // PostgreSQL takes one node's transfers of an account in turn, so a race needs two.
+            "harness.worker_nodes=" + (dialect.equals("postgresql") ? 2 : 1),
             "bank.accounts=20",
             "load.workers=32",
             "load.rate=500",
