@@ -23,6 +23,7 @@ import io.ledgerwatch.harness.worker.Workers;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.ThreadLoop;
 import io.ledgerwatch.wire.Threads;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Clock;
@@ -44,12 +45,14 @@ public final class HarnessNode implements AutoCloseable {
   private final ExecutorService tallying =
       Executors.newFixedThreadPool(TALLYING_THREADS, Threads.daemons("tally"));
   private final List<ThreadLoop> loops = new ArrayList<>();
+  private final FileDisk logDisk;
 
   private HarnessNode(RunSpec spec, Network network, Store store, Path dataDir) {
     this.spec = spec;
     this.network = network;
     this.store = store;
     this.dataDir = dataDir;
+    logDisk = new FileDisk(dataDir);
     SuspicionFile file = new SuspicionFile(dataDir);
     String life = Long.toHexString(new SecureRandom().nextLong());
     book = new SuspicionBook(network.self() + " " + life, file.load(), file::save);
@@ -80,9 +83,10 @@ public final class HarnessNode implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     loops.forEach(ThreadLoop::close);
     tallying.shutdownNow();
+    logDisk.close();
   }
 
   private void startWorkers(TenthsFile tenths) {
@@ -102,7 +106,7 @@ public final class HarnessNode implements AutoCloseable {
 
   private void startLog() {
     ThreadLoop loop = loop("log");
-    loop.execute(() -> new LogNode(spec, network, loop, new FileDisk(dataDir)));
+    loop.execute(() -> new LogNode(spec, network, loop, logDisk));
   }
 
   private void startAuditor(EpochRange epochs, boolean inAFleet) {

@@ -52,13 +52,18 @@ final class Residue {
       return threads;
     }
     Descriptors.releaseAll();
-    // This closes the files and sockets that nothing refers to, and empties the heap.
+    return awaitNone(this::filesAfterACollection);
+  }
+
+  /**
+   * A collection closes the files and sockets that nothing refers to, and empties the heap. Each
+   * look needs one, since a shared thread may still have referred to a file at the last look.
+   */
+  private Stream<String> filesAfterACollection() {
     System.gc();
-    return awaitNone(
-        () ->
-            openFiles()
-                .filter(file -> !filesBefore.contains(file))
-                .filter(file -> !SHARED_FILES.matcher(file).matches()));
+    return openFiles()
+        .filter(file -> !filesBefore.contains(file))
+        .filter(file -> !SHARED_FILES.matcher(file).matches());
   }
 
   private static List<String> awaitNone(Supplier<Stream<String>> found) {
