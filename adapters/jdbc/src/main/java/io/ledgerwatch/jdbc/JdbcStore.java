@@ -1,91 +1,74 @@
 package io.ledgerwatch.jdbc;
 
-import io.ledgerwatch.api.BankStatement;
-import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyState;
-import io.ledgerwatch.api.IngredientSupport.Count;
-import io.ledgerwatch.api.KeyRange;
-import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Promise;
-import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots;
-import io.ledgerwatch.api.Store;
-import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
-import io.ledgerwatch.api.Transactions;
-import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlSnapshot;
-import io.ledgerwatch.sql.SqlStatements;
+import io.ledgerwatch.sql.SqlStore;
 import io.ledgerwatch.sql.SqlTable;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 
 /** The rows of any SQL database, as they are now. A {@link JournalStore} adds their history. */
-final class JdbcStore implements Store {
+final class JdbcStore extends SqlStore<JdbcStore.Copy> {
   private final JdbcCluster cluster;
-  private final Style style;
   private final CopyKind kind;
-  private final List<BankStatement> statements = new ArrayList<>();
-  private final Map<String, Count> statementCounts = new ConcurrentHashMap<>();
   private final JournalTables tables;
-  private final JournalWriter writer;
-  private final Map<String, Copy> copies = new LinkedHashMap<>();
-  private final Pool latestReads = new Pool("read-latest", 4, JdbcServer.QUICK);
+  private final boolean infersOldBalances;
 
-  /** Each copy has threads of its own, so one that hangs holds up no other. */
-  private record Copy(JdbcServer server, Pool snapshots) {}
-
-  JdbcStore(JdbcCluster cluster, StoreSettings settings, CopyKind kind) {
-    this.kind = kind;
-    this.cluster = cluster;
-    style = settings.style();
-    tables = cluster.tables();
-    writer = new JournalWriter(cluster, style, settings.ingredients());
-    for (JdbcServer server : cluster.servers()) {
-      String name = BlockingStore.copyName(copies.size());
-      copies.put(name, new Copy(server, new Pool(name + "-snapshot", 8, JdbcServer.USUAL)));
-      new SqlStatements(
-              cluster.access().snapshots(),
-              cluster.access().blanks(),
-              () -> snapshot(name),
-              statementCounts)
-          .among(settings.ingredients(), name)
-          .forEach(statements::add);
+  record Copy(JdbcServer server, Pool questions, Pool snapshots) implements Closing {
+    @Override
+    public void close() {
+      questions.close();
+      snapshots.close();
     }
   }
 
-  @Override
-  public List<String> copies() {
-    return List.copyOf(copies.keySet());
+  JdbcStore(JdbcCluster cluster, StoreSettings settings, CopyKind kind) {
+    super(kind, new JournalWriter(cluster, settings.style(), settings.ingredients()));
+    this.kind = kind;
+    this.cluster = cluster;
+    tables = cluster.tables();
+    infersOldBalances =
+        settings.style() == Style.RELATIVE
+            || settings.ingredients().stream()
+                .anyMatch(one -> one.kind() == Ingredient.Kind.SPELLING);
+    for (JdbcServer server : cluster.servers()) {
+      String copy =
+          addCopy(
+              name ->
+                  new Copy(
+                      server,
+                      new Pool(name + "-state", 4, JdbcServer.QUICK),
+                      new Pool(name + "-snapshot", 8, JdbcServer.USUAL)));
+      addStatements(
+          copy,
+          settings.ingredients(),
+          cluster.access().snapshots(),
+          cluster.access().blanks(),
+          () -> snapshot(copy));
+    }
   }
 
   /** A commit gets its position only at the next heartbeat, so no reply can give it. */
   @Override
   public Set<Promise> promises() {
     return kind.downstream() ? Set.of() : Set.of(Promise.SAME_POSITIONS);
-  }
-
-  @Override
-  public CopyKind kind(String copy) {
-    return kind;
   }
 
   @Override
@@ -96,37 +79,11 @@ final class JdbcStore implements Store {
     List<String> notes = new ArrayList<>();
     notes.add(
         "A write by anyone else is in no journal row, so it is found only by its effect, and no commit is named for it.");
-    if (style == Style.RELATIVE || writer.spells()) {
+    if (infersOldBalances) {
       notes.add(
           "The journal worked out each old balance from the new one, so a dropped leg cannot be tied to its transfer.");
     }
     return notes;
-  }
-
-  @Override
-  public CompletableFuture<LatestRows> readLatest(long[] keys) {
-    return latestReads.call(
-        () -> {
-          Rows found =
-              cluster
-                  .writer()
-                  .call(JdbcServer.USUAL, connection -> new Reads(tables).read(connection, keys));
-          LatestRows rows = new LatestRows(keys.length);
-          for (int i = 0; i < keys.length; i++) {
-            rows.add(found.values().get(i), 0, 0);
-          }
-          return rows;
-        });
-  }
-
-  @Override
-  public CompletableFuture<Commits> commit(Transactions batch) {
-    return writer.commit(batch);
-  }
-
-  @Override
-  public CompletableFuture<Void> fill(KeyRange range, byte[] value) {
-    return writer.fill(range, value);
   }
 
   /** Rows alone have no positions. */
@@ -135,45 +92,25 @@ final class JdbcStore implements Store {
     return CompletableFuture.completedFuture(0L);
   }
 
-  @Override
-  public CompletableFuture<Rows> read(String copy, long version, long[] keys) {
-    return noOldReads();
-  }
-
-  @Override
-  public CompletableFuture<Void> scan(
-      String copy, long version, KeyRange range, Consumer<Rows> pages) {
-    return noOldReads();
-  }
-
   /** A member's is the {@link JournalStore}'s. */
   @Override
   public CompletableFuture<CopyState> state(String name) {
     JdbcServer server = copy(name).server;
-    return latestReads.call(
-        () -> {
-          String life = server.call(JdbcServer.QUICK, connection -> server.ask(connection, "life"));
-          return server
-              .reads()
-              .stateOfTheEndpoint(new CopyState(life, life, "", 0, server.mayGoBack()));
-        });
+    return copy(name)
+        .questions
+        .call(
+            () -> {
+              String life =
+                  server.call(JdbcServer.QUICK, connection -> server.ask(connection, "life"));
+              return server
+                  .reads()
+                  .stateOfTheEndpoint(new CopyState(life, life, "", 0, server.mayGoBack()));
+            });
   }
 
   @Override
   public Optional<Snapshots> snapshots() {
     return Optional.of(this::snapshot);
-  }
-
-  @Override
-  public List<BankStatement> statements() {
-    return List.copyOf(statements);
-  }
-
-  @Override
-  public Map<String, Count> spellingCounts() {
-    Map<String, Count> all = new HashMap<>(writer.spellingCounts());
-    all.putAll(statementCounts);
-    return all;
   }
 
   @Override
@@ -192,9 +129,7 @@ final class JdbcStore implements Store {
 
   @Override
   public void close() {
-    writer.close();
-    latestReads.close();
-    copies.values().forEach(copy -> copy.snapshots.close());
+    super.close();
     cluster.close();
   }
 
@@ -228,14 +163,5 @@ final class JdbcStore implements Store {
                     row.getString(3)),
             query)
         .get(0);
-  }
-
-  private Copy copy(String name) {
-    return Objects.requireNonNull(copies.get(name), name);
-  }
-
-  private static <T> CompletableFuture<T> noOldReads() {
-    return CompletableFuture.failedFuture(
-        new StoreException(StoreException.Kind.COLLECTED, "this adapter cannot read the past"));
   }
 }

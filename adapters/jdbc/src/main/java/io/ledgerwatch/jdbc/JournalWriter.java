@@ -5,6 +5,8 @@ import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.api.IngredientSupport.Count;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
@@ -12,8 +14,10 @@ import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.api.kit.SpelledTransfer;
 import io.ledgerwatch.api.kit.Spellings;
 import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
+import io.ledgerwatch.sql.SqlWriter;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -30,7 +34,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Sends transactions to the endpoint that takes writes, each with its journal row. */
-final class JournalWriter implements AutoCloseable {
+final class JournalWriter implements SqlWriter {
   static final long HEARTBEAT = Keys.of(Keys.MARKERS, 0);
   private static final Duration COMMIT_WAIT = Duration.ofSeconds(1);
   private static final int FILL_ROWS = 2_000;
@@ -39,24 +43,44 @@ final class JournalWriter implements AutoCloseable {
 
   private final RowWrites writes;
   private final Spellings spellings;
-  private final boolean spells;
+
   private final Pool transfers;
 
   /** Heartbeats and fences never wait for a thread behind transfers. */
   private final Pool bookkeeping = new Pool("commit-marker", 4, COMMIT_WAIT);
 
+  private final Pool latestReads = new Pool("read-latest", 4, JdbcServer.QUICK);
   private final Pool fills = new Pool("fill", 4, JdbcServer.SLOW);
 
   JournalWriter(JdbcCluster cluster, Style style, List<Ingredient> ingredients) {
     spellings = new Spellings(ingredients);
-    spells = ingredients.stream().anyMatch(one -> one.kind() == Ingredient.Kind.SPELLING);
+
     this.cluster = cluster;
 
     writes = new RowWrites(cluster.tables(), style);
     transfers = new Pool("commit", cluster.options().inFlight(), COMMIT_WAIT);
   }
 
-  CompletableFuture<Commits> commit(Transactions batch) {
+  @Override
+  public CompletableFuture<LatestRows> readLatest(long[] keys) {
+    return latestReads.call(
+        () -> {
+          Rows found =
+              cluster
+                  .writer()
+                  .call(
+                      JdbcServer.USUAL,
+                      connection -> new Reads(cluster.tables()).read(connection, keys));
+          LatestRows rows = new LatestRows(keys.length);
+          for (int i = 0; i < keys.length; i++) {
+            rows.add(found.values().get(i), 0, 0);
+          }
+          return rows;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Commits> commit(Transactions batch) {
     Commits answers = new Commits(batch.size());
     return CompletableFuture.allOf(
             IntStream.range(0, batch.size())
@@ -66,7 +90,8 @@ final class JournalWriter implements AutoCloseable {
   }
 
   /** The rows that it makes are in no journal row, so history begins after them. */
-  CompletableFuture<Void> fill(KeyRange range, byte[] value) {
+  @Override
+  public CompletableFuture<Void> fill(KeyRange range, byte[] value) {
     return fills.run(
         () -> {
           for (long from = range.from(); from < range.to(); from += FILL_ROWS) {
@@ -81,17 +106,14 @@ final class JournalWriter implements AutoCloseable {
         });
   }
 
-  boolean spells() {
-    return spells;
-  }
-
-  Map<String, Count> spellingCounts() {
+  @Override
+  public Map<String, Count> spellingCounts() {
     return spellings.counts();
   }
 
   @Override
   public void close() {
-    List.of(transfers, bookkeeping, fills).forEach(Pool::close);
+    List.of(transfers, bookkeeping, latestReads, fills).forEach(Pool::close);
   }
 
   private CompletableFuture<Void> submit(Transactions batch, int transaction, Commits answers) {

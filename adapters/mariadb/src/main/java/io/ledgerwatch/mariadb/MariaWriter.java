@@ -19,6 +19,7 @@ import io.ledgerwatch.sql.IngredientSql;
 import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
+import io.ledgerwatch.sql.SqlWriter;
 import io.ledgerwatch.sql.WriteEndpoint;
 import io.ledgerwatch.sql.Writers;
 import java.lang.System.Logger.Level;
@@ -40,7 +41,7 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /** Writes, and the reads that prepare them, spread over the members that take them. */
-final class MariaWriter implements AutoCloseable {
+final class MariaWriter implements SqlWriter {
   private static final System.Logger LOG = System.getLogger(MariaWriter.class.getName());
   private static final int FILL_ROWS = 5000;
   private static final int FILLERS = 4;
@@ -134,7 +135,8 @@ final class MariaWriter implements AutoCloseable {
         Duration.ofSeconds(1));
   }
 
-  CompletableFuture<LatestRows> readLatest(long[] keys) {
+  @Override
+  public CompletableFuture<LatestRows> readLatest(long[] keys) {
     return reads
         .get()
         .call(
@@ -150,7 +152,8 @@ final class MariaWriter implements AutoCloseable {
             });
   }
 
-  CompletableFuture<Commits> commit(Transactions batch) {
+  @Override
+  public CompletableFuture<Commits> commit(Transactions batch) {
     Commits answers = new Commits(batch.size());
     Route route = WriteEndpoint.isFor(batch) ? transfers : own;
     CompletableFuture<?>[] tries = new CompletableFuture<?>[batch.size()];
@@ -163,7 +166,8 @@ final class MariaWriter implements AutoCloseable {
     return CompletableFuture.allOf(tries).handle((done, failure) -> answers);
   }
 
-  Map<String, Count> spellingCounts() {
+  @Override
+  public Map<String, Count> spellingCounts() {
     return spellings.counts();
   }
 
@@ -239,7 +243,8 @@ final class MariaWriter implements AutoCloseable {
     };
   }
 
-  CompletableFuture<Void> fill(KeyRange range, byte[] value) {
+  @Override
+  public CompletableFuture<Void> fill(KeyRange range, byte[] value) {
     Nodes.Node node = nodes.next();
     long parts = 1 + (range.to() - range.from() - 1) / FILL_ROWS;
     long share = FILL_ROWS * (1 + (parts - 1) / FILLERS);

@@ -172,17 +172,17 @@ public final class PostgresAdapter implements StoreAdapter {
   public Store open(StoreSettings settings) {
     PostgresOptions options = PostgresOptions.of(settings.options());
     if (!options.keepsJournal()) {
-      return PostgresStore.open(settings, PostgresStore.MEMBER);
+      return new PostgresStore(settings, PostgresStore.MEMBER);
     }
     return new JournalStore(
-        PostgresStore.open(settings, PostgresStore.MEMBER.with(CopyKind.History.NONE)),
+        new PostgresStore(settings, PostgresStore.MEMBER.with(CopyKind.History.NONE)),
         settings,
         TriggerJournal.access(settings));
   }
 
   @Override
   public Store openFollower(StoreSettings settings) {
-    return PostgresStore.open(settings, FollowerSetup.kind(settings));
+    return new PostgresStore(settings, FollowerSetup.kind(settings));
   }
 
   @Override

@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
 
 /**
  * Runs tables, shapes and jobs. {@link SpelledSender} sends the spellings, and {@link
- * WithStatements} asks the statements.
+ * PostgresStore} asks the statements.
  */
 final class PostgresIngredients implements IngredientSupport {
   private static final Pattern BANK_TABLE = Pattern.compile("\\{(account|receipt|marker)}");

@@ -1,11 +1,12 @@
 package io.ledgerwatch.postgresql;
 
 import io.ledgerwatch.api.Commits;
-import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.api.IngredientSupport.Count;
+import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.kit.Pool;
@@ -15,16 +16,17 @@ import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.sql.Reads;
+import io.ledgerwatch.sql.SqlWriter;
 import io.ledgerwatch.sql.WriteEndpoint;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads for writing, and commits, on whichever member is the primary. */
-final class PrimaryWriter implements AutoCloseable {
+final class PrimaryWriter implements SqlWriter {
 
   private final Members members;
   private final Pool reads;
+  private final Filler filler;
   private final Spellings spellings;
 
   /** Heartbeats and fences must not wait behind transfers that a pooler or a ledger holds up. */
@@ -32,9 +34,11 @@ final class PrimaryWriter implements AutoCloseable {
 
   private final CommitRoute transfers;
 
-  PrimaryWriter(
-      Members members, PostgresOptions options, Style style, List<Ingredient> ingredients) {
-    spellings = new Spellings(ingredients);
+  PrimaryWriter(Members members, StoreSettings settings) {
+    PostgresOptions options = PostgresOptions.of(settings.options());
+    Style style = settings.style();
+    spellings = new Spellings(settings.ingredients());
+    filler = new Filler(members);
     this.members = members;
     own = new CommitRoute(Via.OWN, members, options, style, spellings);
     transfers =
@@ -49,7 +53,8 @@ final class PrimaryWriter implements AutoCloseable {
     reads = new Pool("read-latest", Math.max(2, options.inFlight() / 4), PostgresServer.QUICK);
   }
 
-  CompletableFuture<LatestRows> readLatest(long[] keys) {
+  @Override
+  public CompletableFuture<LatestRows> readLatest(long[] keys) {
     return reads.call(
         () -> {
           int source = members.primaryIndex();
@@ -69,11 +74,18 @@ final class PrimaryWriter implements AutoCloseable {
         });
   }
 
-  CompletableFuture<Commits> commit(Transactions batch) {
+  @Override
+  public CompletableFuture<Commits> commit(Transactions batch) {
     return (WriteEndpoint.isFor(batch) ? transfers : own).commit(batch);
   }
 
-  Map<String, Count> spellingCounts() {
+  @Override
+  public CompletableFuture<Void> fill(KeyRange range, byte[] value) {
+    return filler.fill(range, value);
+  }
+
+  @Override
+  public Map<String, Count> spellingCounts() {
     return spellings.counts();
   }
 
@@ -82,5 +94,6 @@ final class PrimaryWriter implements AutoCloseable {
     own.close();
     transfers.close();
     reads.close();
+    filler.close();
   }
 }
