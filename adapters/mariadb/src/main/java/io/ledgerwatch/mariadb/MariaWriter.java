@@ -76,7 +76,7 @@ final class MariaWriter implements SqlWriter {
   private final Statements statements;
   private final Spellings spellings;
   private final IngredientSql spelled;
-  private final Optional<TwoPhase> twoPhase;
+  private final boolean inTwoPhases;
   private final boolean oneString;
 
   /** Whether a commit on a read-only member would be that member's alone. */
@@ -105,7 +105,7 @@ final class MariaWriter implements SqlWriter {
     statements = new Statements(database, settings.style());
     spellings = new Spellings(settings.ingredients());
     spelled = MariaIngredients.sql(database, options);
-    twoPhase = options.twoPhase() ? Optional.of(new TwoPhase()) : Optional.empty();
+    inTwoPhases = options.twoPhase();
     oneString = options.oneString();
     hasReplicas = options.replication() != ReplicationMode.GALERA;
     own = route(nodes, options);
@@ -179,11 +179,7 @@ final class MariaWriter implements SqlWriter {
     if (route.equals(own)) {
       answers.sentTo(transaction, node.index);
     }
-    boolean inTwoPhases = twoPhase.isPresent() && WriteEndpoint.isFor(batch);
-    // Heartbeats go on for as long as anybody needs a fence.
-    if (marker && twoPhase.filter(TwoPhase::isDue).isPresent()) {
-      var unused = fills.call(() -> node.call(twoPhase.get()::rollBackAbandoned));
-    }
+    Optional<TwoPhase> xa = inTwoPhases ? TwoPhase.of(batch, transaction) : Optional.empty();
     boolean allWrite = nodes.isMultiPrimary();
     if (allWrite) {
       answers.showsEarly(transaction);
@@ -197,14 +193,7 @@ final class MariaWriter implements SqlWriter {
     Function<List<Statements.Step>, Count> once =
         steps -> {
           Connections.Work<Count> attempt =
-              on ->
-                  attempt(
-                      on,
-                      inTwoPhases ? TwoPhase.bounds() : bounds(node, on),
-                      steps,
-                      marker,
-                      outcome,
-                      confined);
+              on -> attempt(on, bounds(node, on, batch, xa), steps, marker, outcome, confined);
           Count ending =
               node.call(
                   marker ? nodes.inCommonOrder(allWrite ? inTurn(attempt) : attempt) : attempt);
@@ -272,6 +261,19 @@ final class MariaWriter implements SqlWriter {
     }
     reads.close();
     fills.close();
+  }
+
+  /** A transfer has the bounds of its XA transaction, and a fence first ends that transaction. */
+  private TransactionBounds bounds(
+      Nodes.Node node, Connection connection, Transactions batch, Optional<TwoPhase> xa)
+      throws SQLException {
+    if (xa.isPresent()) {
+      if (WriteEndpoint.isFor(batch)) {
+        return xa.get().bounds();
+      }
+      xa.get().rollBackIfPrepared(connection);
+    }
+    return bounds(node, connection);
   }
 
   private TransactionBounds bounds(Nodes.Node node, Connection connection) throws SQLException {

@@ -1,52 +1,57 @@
 package io.ledgerwatch.mariadb;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
- * Transfers as XA transactions. One that is prepared and never decided holds the lock of its
- * receipt, so its fence waits until it has been rolled back here. Nobody was told that it has
- * committed, so that is always allowed, even if its worker is only slow.
+ * A transfer as an XA transaction. One that is prepared and never decided holds the lock of its
+ * receipt, so its fence rolls it back first. Nobody was told that it has committed, so that is
+ * always allowed, even if its worker is only slow.
+ *
+ * <p>Its name is the slot and the sequence number, which a transfer and its fence share. So nobody
+ * needs {@code XA RECOVER}, which can crash the server: see docs/mysql-xa-recover.md.
  */
-final class TwoPhase {
-  private static final String OURS = "ledgerwatch-";
-  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
+record TwoPhase(String name) {
+  private static final int UNKNOWN_NAME = 1397;
 
-  private final AtomicLong lookedAt = new AtomicLong(System.nanoTime());
-  private volatile Set<String> undecided = Set.of();
+  /** Empty unless the transaction writes a receipt. */
+  static Optional<TwoPhase> of(Transactions batch, int transaction) {
+    return IntStream.range(batch.firstWrite(transaction), batch.endWrite(transaction))
+        .filter(write -> SqlTable.of(batch.keys().get(write)) == SqlTable.RECEIPT)
+        .filter(write -> !batch.values().isAbsent(write))
+        .mapToObj(write -> of(batch.keys().get(write), batch.values().get(write)))
+        .findFirst();
+  }
 
-  /** For one transaction. After a deadlock it has ended already, and must still be rolled back. */
-  static TransactionBounds bounds() {
-    String id = " '" + OURS + UUID.randomUUID() + "'";
+  private static TwoPhase of(long slot, byte[] receipt) {
+    long sequence = Long.parseLong(new String(receipt, US_ASCII).split(" ", 2)[0]);
+    return new TwoPhase("'ledgerwatch-" + slot + "-" + sequence + "'");
+  }
+
+  /** After a deadlock the transaction has ended already, and must still be rolled back. */
+  TransactionBounds bounds() {
     return new TransactionBounds(
-        "XA START" + id,
-        List.of("XA END" + id, "XA PREPARE" + id),
-        "XA COMMIT" + id,
-        List.of("?XA END" + id, "XA ROLLBACK" + id));
+        "XA START " + name,
+        List.of("XA END " + name, "XA PREPARE " + name),
+        "XA COMMIT " + name,
+        List.of("?XA END " + name, "XA ROLLBACK " + name));
   }
 
-  /** True at most once in each period. */
-  boolean isDue() {
-    long last = lookedAt.get();
-    long now = System.nanoTime();
-    return now - last > BETWEEN_LOOKS.toNanos() && lookedAt.compareAndSet(last, now);
-  }
-
-  /** Rolls back the transactions that were already prepared at the last look. */
-  boolean rollBackAbandoned(Connection connection) throws SQLException {
-    Set<String> before = undecided;
-    undecided = Set.copyOf(Sql.list(connection, row -> row.getString("data"), "XA RECOVER"));
-    for (String id : undecided) {
-      if (before.contains(id) && id.matches(OURS + "[0-9a-f-]+")) {
-        Sql.execute(connection, "XA ROLLBACK '" + id + "'");
+  void rollBackIfPrepared(Connection connection) throws SQLException {
+    try {
+      Sql.execute(connection, "XA ROLLBACK " + name);
+    } catch (SQLException e) {
+      if (e.getErrorCode() != UNKNOWN_NAME) {
+        throw e;
       }
     }
-    return true;
   }
 }
