@@ -129,19 +129,23 @@ class HuntIT {
         bank = {accounts = 90, total = 90_000}
         load = {workers = 4, rate = 100}
         bugs = [{name = "torn-commit", at = "0s"}]
+        # Holds each run until the test lets it go.
+        hooks.on_violation = 'n=${1##*/}; cd "$1/../.."; touch $n.held; until [ -e $n.go ]; do sleep 0.1; done'
         """);
     String command = "campaign plan.toml --seeds 1..2 --jobs 1 --out night";
     Path results = dir.resolve("night/results.jsonl");
     try (Program campaign = Program.start(dir, command)) {
-      await().atMost(Program.PATIENCE).until(() -> Files.exists(dir.resolve("night/seed-1/data")));
+      await().atMost(Program.PATIENCE).until(() -> Files.exists(dir.resolve("seed-1.held")));
       assertThat(Program.run(dir, command + " --resume").errors()).contains("is under way");
       await().atMost(Program.PATIENCE).until(() -> campaign.errors().contains("running seed-1"));
       assertThat(Program.run(dir, "status night").output()).contains("RUNNING", "of 2 seeds");
-      await().atMost(Program.PATIENCE).until(() -> Files.exists(dir.resolve("night/seed-2/data")));
+      Files.createFile(dir.resolve("seed-1.go"));
+      await().atMost(Program.PATIENCE).until(() -> Files.exists(dir.resolve("seed-2.held")));
       List<ProcessHandle> all = campaign.process().descendants().toList();
       campaign.process().destroyForcibly();
       all.forEach(ProcessHandle::destroyForcibly);
     }
+    Files.createFile(dir.resolve("seed-2.go"));
     String first = Files.readString(results);
     Files.writeString(results, first + "{\"name\":\"se");
     assertThat(Program.run(dir, command + " --resume --set load.rate=99").errors())
