@@ -67,7 +67,7 @@ public final class Audit {
   private final ReadAudit reads;
   private final ListAudit lists;
   private final DoubtAudit doubts;
-  private final PathAudit paths;
+  private final List<SideCheck> sideChecks;
   private final LimitAudit limits;
   private final Map<OperationKind, Double> shares;
   private final QueryAudit queries;
@@ -121,7 +121,7 @@ public final class Audit {
     doubts = new DoubtAudit(scope, auditors, windows, keeper);
     limits = new LimitAudit(spec.bank(), layout, windows, keeper, loop::nanoTime);
     shares = new Workload(spec.bank()).shares();
-    paths = new PathAudit(scope, store, keeper);
+    PathAudit paths = new PathAudit(scope, store, keeper);
     PartAudit parts = new PartAudit(windows, this::advance);
     ledger =
         new IntentLogAudit(
@@ -156,6 +156,7 @@ public final class Audit {
             new FailedQueries(keeper, windows, ledger),
             layout.members(),
             spec.checks());
+    sideChecks = List.of(paths, queries);
     LoggedSlots logged =
         new LoggedSlots(scope, auditors, windows, keeper, log, ledger, heartbeatsSent);
     SlotBridge bridge = new SlotBridge(scope, spec, log, this::advance);
@@ -185,7 +186,7 @@ public final class Audit {
   }
 
   public AuditStatus standing() {
-    return new AuditStatus(scope, windows, copies, ledger, checks, paths, queries, delayNanos);
+    return new AuditStatus(scope, windows, copies, ledger, checks, sideChecks, queries, delayNanos);
   }
 
   public SnapshotPeriod snapshotPeriod() {
@@ -371,8 +372,7 @@ public final class Audit {
       balances.marked(window);
       reads.marked(window.ordinal(), progress.window());
       if (common) {
-        paths.owe(window.ordinal());
-        queries.owe(window.ordinal());
+        sideChecks.forEach(check -> check.owe(window.ordinal()));
       }
       window.common = common || (window.snapshot && lastCommon <= checkedThrough());
       lastCommon = window.common ? window.ordinal() : lastCommon;
@@ -408,9 +408,9 @@ public final class Audit {
 
   private Window verifiable() {
     long checked =
-        Math.min(
-            Math.min(ledger.cleared(), checkedThrough()),
-            Math.min(paths.clearedThrough(), queries.clearedThrough()));
+        sideChecks.stream()
+            .mapToLong(SideCheck::clearedThrough)
+            .reduce(Math.min(ledger.cleared(), checkedThrough()), Math::min);
     return windows.reach(
         window -> window.isSound() && window.ordinal() <= checked,
         window -> window.snapshots.size() == copies.size() && ledger.isSavedAt(window));

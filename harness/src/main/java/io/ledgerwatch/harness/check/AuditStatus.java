@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 
 /** How far an audit has got, for those who pace the load, close the run or report on it. */
 public final class AuditStatus {
@@ -20,7 +19,7 @@ public final class AuditStatus {
   private final Map<String, CopyAudit> copies;
   private final IntentLogAudit ledger;
   private final Checks checks;
-  private final PathAudit paths;
+  private final List<SideCheck> sideChecks;
   private final QueryAudit queries;
 
   AuditStatus(
@@ -29,10 +28,10 @@ public final class AuditStatus {
       Map<String, CopyAudit> copies,
       IntentLogAudit ledger,
       Checks checks,
-      PathAudit paths,
+      List<SideCheck> sideChecks,
       QueryAudit queries,
       long delayNanos) {
-    this.paths = paths;
+    this.sideChecks = sideChecks;
     this.queries = queries;
     this.loop = loop;
     this.windows = windows;
@@ -121,8 +120,7 @@ public final class AuditStatus {
   public long headway(long window) {
     long done = Math.min(window, ledger.cleared()) + Math.min(window, ledger.joined());
     return done
-        + paths.headway()
-        + queries.headway()
+        + sideChecks.stream().mapToLong(SideCheck::headway).sum()
         + copies.values().stream().mapToLong(copy -> copy.headway(window)).sum();
   }
 
@@ -177,7 +175,7 @@ public final class AuditStatus {
   }
 
   private List<String> owedAtTheClose() {
-    return Stream.concat(paths.waitingFor().stream(), queries.waitingFor().stream()).toList();
+    return sideChecks.stream().flatMap(check -> check.waitingFor().stream()).toList();
   }
 
   private boolean isVerifiable(Window window) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Has each copy that is read in snapshots compare its index with its stored rows: now and then
  * under load, and in a snapshot that shows the closing heartbeat. The adapter does the work.
  */
-final class PathAudit {
+final class PathAudit implements SideCheck {
   private static final Duration PERIOD = Duration.ofMillis(100);
   private static final long LEAST_REST_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -52,23 +52,26 @@ final class PathAudit {
   }
 
   /** Every copy must be compared in a snapshot that shows this heartbeat, or a later one. */
-  void owe(long window) {
+  @Override
+  public void owe(long window) {
     owed = window;
     copies.forEach(copy -> copy.mostRows = 0);
   }
 
   /** Grows while the comparisons that are owed read more rows than any earlier try of them has. */
-  long headway() {
+  @Override
+  public long headway() {
     return copies.stream().mapToLong(copy -> copy.mostRows).sum();
   }
 
-  /** The last window that may be called verified. */
-  long clearedThrough() {
+  @Override
+  public long clearedThrough() {
     return waitingFor().isEmpty() ? Long.MAX_VALUE : owed - 1;
   }
 
   /** The copies that still owe a comparison, in words. */
-  List<String> waitingFor() {
+  @Override
+  public List<String> waitingFor() {
     return copies.stream()
         .filter(Copy::owes)
         .map(copy -> copy.name + " (to be read by its index and by a scan" + copy.trouble + ")")

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Runs the plan's checks on each member: now and then under load, and in a snapshot that shows the
  * closing heartbeat. A member runs one at a time.
  */
-final class QueryAudit {
+final class QueryAudit implements SideCheck {
   private static final Duration PERIOD = Duration.ofMillis(100);
   private static final long LEAST_REST_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -62,18 +62,20 @@ final class QueryAudit {
   }
 
   /** Every check must be run in a snapshot that shows this heartbeat, or a later one. */
-  void owe(long window) {
+  @Override
+  public void owe(long window) {
     owed = window;
     members.forEach(Member::startOver);
   }
 
   /** Grows while a check that is owed runs for longer than any earlier try of it has. */
-  long headway() {
+  @Override
+  public long headway() {
     return tasks().mapToLong(task -> task.longestNanos).sum();
   }
 
-  /** The last window that may be called verified. */
-  long clearedThrough() {
+  @Override
+  public long clearedThrough() {
     return tasks().noneMatch(Task::isOwed) ? Long.MAX_VALUE : owed - 1;
   }
 
@@ -84,7 +86,8 @@ final class QueryAudit {
   }
 
   /** What is still owed, in words. */
-  List<String> waitingFor() {
+  @Override
+  public List<String> waitingFor() {
     return Stream.concat(
             tasks()
                 .filter(Task::isOwed)

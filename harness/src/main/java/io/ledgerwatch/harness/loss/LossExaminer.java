@@ -2,7 +2,6 @@ package io.ledgerwatch.harness.loss;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
-import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Dispute;
 import io.ledgerwatch.audit.Finding;
@@ -53,7 +52,7 @@ import org.jspecify.annotations.Nullable;
  * transfer that committed in it, and no worker writes over one that has lost a transfer. So the
  * slots, held against the log, give exactly what is gone, however far back the store went.
  */
-public final class LossExaminer {
+public final class LossExaminer implements Examiner {
 
   private static final Duration SLOTS_LIMIT = Duration.ofSeconds(10);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(300);
@@ -102,25 +101,17 @@ public final class LossExaminer {
   private @Nullable Known known;
   private @Nullable Known completeFor;
 
-  public LossExaminer(
-      Store store,
-      Auditors auditors,
-      IntentLogReader ledger,
-      Audit audit,
-      FactKeeper keeper,
-      int slots,
-      Executor slowWork) {
-    this.slowWork = slowWork;
-    this.loop = audit.scope();
-    this.auditors = auditors;
-    this.layout = auditors.layout();
-    this.ledger = ledger;
-    abandoned = new AbandonedCommits(loop, store, auditors.patience(), ledger);
-    this.audit = audit;
-    this.keeper = keeper;
-    this.slots = slots;
-    reader = new SlotReader(loop, store, auditors, slots);
-    CopySource source = new CopySource(store, auditors, ledger, audit, keeper, slots, slowWork);
+  public LossExaminer(CopySource source) {
+    slowWork = source.slowWork();
+    audit = source.audit();
+    auditors = source.auditors();
+    ledger = source.ledger();
+    keeper = source.keeper();
+    slots = source.slots();
+    loop = audit.scope();
+    layout = auditors.layout();
+    abandoned = new AbandonedCommits(loop, source.store(), auditors.patience(), ledger);
+    reader = new SlotReader(loop, source.store(), auditors, slots);
     unanswered = new UnansweredLosses(source);
     uptimes = new Uptimes(source);
   }
@@ -145,9 +136,10 @@ public final class LossExaminer {
     return firstSeen != null;
   }
 
-  /** Whether that has yet to be seen a second time. */
-  public boolean isConfirming() {
-    return hasCandidate() && keeper.facts().loss().isEmpty();
+  /** False while a loss that has been seen once has yet to be seen a second time. */
+  @Override
+  public boolean idle() {
+    return !hasCandidate() || keeper.facts().loss().isPresent();
   }
 
   /** Whether the last look was made after the log had closed, and left no copy out. */
@@ -170,6 +162,7 @@ public final class LossExaminer {
   }
 
   /** Grows with the first look that comes to a result on each state of what is known. */
+  @Override
   public long headway() {
     return headway;
   }

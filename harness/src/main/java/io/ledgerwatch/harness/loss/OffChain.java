@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * on a history of its own, and one whose wrong rows no history explains. It decides when to look.
  * Each look stands alone, so a new leader just looks again.
  */
-public final class OffChain {
+public final class OffChain implements Examiner {
   private static final long STALLED_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long NO_HISTORY_NANOS = Duration.ofSeconds(6).toNanos();
 
@@ -132,6 +132,7 @@ public final class OffChain {
   }
 
   /** Whether no look is owed that could still change a finding. */
+  @Override
   public boolean idle() {
     return hasLookedAtSides()
         && survivors.idle()
@@ -155,6 +156,7 @@ public final class OffChain {
     return lapses.hasCountedAMinority();
   }
 
+  @Override
   public long headway() {
     return survivors.headway() + lapses.headway();
   }

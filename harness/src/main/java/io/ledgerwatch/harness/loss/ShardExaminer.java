@@ -40,7 +40,7 @@ import java.util.stream.Stream;
  * commit if one does not. It needs no heartbeat and no snapshot: a shard that was restored may hold
  * prepared transactions that nobody will decide, and that block both.
  */
-public final class ShardExaminer {
+public final class ShardExaminer implements Examiner {
   private static final Duration LIMIT = Duration.ofSeconds(10);
   private static final int MAX_COUNTED = 20_000;
   private static final List<String> STEPS =
@@ -98,6 +98,7 @@ public final class ShardExaminer {
             0);
   }
 
+  @Override
   public boolean idle() {
     return !looks.isOwed(() -> keeper.facts().clean() || (looked && unplaced().isEmpty()));
   }

@@ -14,6 +14,7 @@ import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.loss.Examiner;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +26,7 @@ import java.util.Optional;
  * Names the commit that a stale read lacked, where the store's answers carry no position. It is the
  * one that wrote the missing receipt, in the first member's history.
  */
-final class MissedCommits {
+final class MissedCommits implements Examiner {
   private static final Duration LIMIT = Duration.ofSeconds(2);
   private static final String STEP = "Found the receipt that the read lacked in the history of ";
 
@@ -44,7 +45,8 @@ final class MissedCommits {
     this.keeper = keeper;
   }
 
-  boolean idle() {
+  @Override
+  public boolean idle() {
     return running == 0;
   }
 

@@ -5,6 +5,7 @@ import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.RowExhibit;
 import io.ledgerwatch.audit.judge.Anomaly;
 import io.ledgerwatch.harness.loss.CopySource;
+import io.ledgerwatch.harness.loss.Examiner;
 import io.ledgerwatch.harness.loss.LackedTransfer;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
@@ -20,7 +21,7 @@ import java.util.function.Supplier;
  * seconds. A loss falls if the copy turns out to have the transfer. A wrong row on a copy that
  * misreads counts only once it has outlasted those reads.
  */
-public final class Rereads {
+public final class Rereads implements Examiner {
   /** How long the close waits for reads that may be wrong to come right. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -44,7 +45,8 @@ public final class Rereads {
     loop = source.audit().scope();
   }
 
-  boolean idle() {
+  @Override
+  public boolean idle() {
     return open().stream()
         .noneMatch(
             watch -> loop.nanoTime() - watch.since < PATIENCE_NANOS && watch.claim.isInDoubt());

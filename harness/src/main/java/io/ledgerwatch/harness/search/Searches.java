@@ -19,6 +19,7 @@ import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.loss.CopySource;
+import io.ledgerwatch.harness.loss.Examiner;
 import io.ledgerwatch.harness.loss.KeptHistory;
 import io.ledgerwatch.harness.loss.LossExaminer;
 import io.ledgerwatch.harness.loss.OffChain;
@@ -26,6 +27,7 @@ import io.ledgerwatch.harness.loss.ShardExaminer;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -91,6 +93,13 @@ public final class Searches {
   private final UpperBounds bounds;
   private final Optional<ShardExaminer> shards;
   private final List<SpareReading> spares;
+
+  /** The examiners that can add a finding. */
+  private final List<Examiner> finders = new ArrayList<>();
+
+  /** The examiners that only make a finding more exact. */
+  private final List<Examiner> refiners;
+
   private final Map<Subject, Done> done = new HashMap<>();
   private final Set<Subject> running = new HashSet<>();
 
@@ -126,15 +135,19 @@ public final class Searches {
     slowWork = new SlowWork(thread, loop.nanoTime());
     histories = new WindowExaminer(auditors, ledger, audit, keeper, slots, slowWork);
     snapshots = new SnapshotExaminer(auditors, audit, keeper, slowWork);
-    losses = new LossExaminer(store, auditors, ledger, audit, keeper, slots, slowWork);
+    CopySource source = new CopySource(store, auditors, ledger, audit, keeper, slots, slowWork);
+    losses = new LossExaminer(source);
     missed = new MissedCommits(auditors, audit, keeper);
     secondAnswers = new SecondAnswers(loop, auditors, keeper);
-    CopySource source = new CopySource(store, auditors, ledger, audit, keeper, slots, slowWork);
     offChain = new OffChain(source);
     rereads = new Rereads(source);
     bounds = new UpperBounds(source);
     shards = store.shards().map(logs -> new ShardExaminer(source, logs));
     spares = SpareReading.ofBorrowers(source);
+    finders.addAll(List.of(losses, missed, secondAnswers, offChain));
+    finders.addAll(spares);
+    shards.ifPresent(finders::add);
+    refiners = List.of(rereads, bounds);
   }
 
   /** To be called as a heartbeat is about to be sent. The result takes it once it has its value. */
@@ -146,19 +159,13 @@ public final class Searches {
   public boolean idle() {
     return hasExamined()
         && spares.stream().noneMatch(SpareReading::owesASecondReading)
-        && rereads.idle()
-        && bounds.idle();
+        && refiners.stream().allMatch(Examiner::idle);
   }
 
   private boolean hasExamined() {
     return running.isEmpty()
-        && missed.idle()
-        && spares.stream().allMatch(SpareReading::idle)
-        && secondAnswers.idle()
-        && !losses.isConfirming()
+        && finders.stream().allMatch(Examiner::idle)
         && !mayShowDamagedSlots()
-        && offChain.idle()
-        && shards.stream().allMatch(ShardExaminer::idle)
         && (kept == null || losses.hasLooked())
         && owed().isEmpty();
   }
@@ -191,8 +198,7 @@ public final class Searches {
     return hasLostAShard()
         || ((losses.isComplete() || (offChain.hasCountedAMinority() && !losses.maySpread()))
             && offChain.knowsSides()
-            && rereads.idle()
-            && bounds.idle()
+            && refiners.stream().allMatch(Examiner::idle)
             && shards.stream().allMatch(ShardExaminer::idle));
   }
 
@@ -202,7 +208,7 @@ public final class Searches {
 
   /** Grows while the searches make headway. */
   public long finished() {
-    return finished + losses.headway() + offChain.headway();
+    return finished + finders.stream().mapToLong(Examiner::headway).sum();
   }
 
   /**

@@ -11,6 +11,7 @@ import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.loss.Examiner;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.Collections;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
  * window cannot be relied on for that: if the first answer is gone with its auditor, and was wrong,
  * the window passes when it is read anew.
  */
-final class SecondAnswers {
+final class SecondAnswers implements Examiner {
 
   private static final Duration LIMIT = Duration.ofMillis(1500);
   private static final Duration PAUSE = Duration.ofMillis(200);
@@ -48,7 +49,8 @@ final class SecondAnswers {
   }
 
   /** Only a copy that has been read past the step is waited for. */
-  boolean idle() {
+  @Override
+  public boolean idle() {
     return owed().noneMatch(this::isBack);
   }
 

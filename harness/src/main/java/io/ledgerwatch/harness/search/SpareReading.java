@@ -16,6 +16,7 @@ import io.ledgerwatch.harness.check.TalliedRead;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.check.Windows;
 import io.ledgerwatch.harness.loss.CopySource;
+import io.ledgerwatch.harness.loss.Examiner;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.Collections;
@@ -39,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * <p>A lender that is at fault makes the borrower's snapshots fail whether they are wrong or not.
  * The borrower's rows are then read again through a sound member, whatever positions that one has.
  */
-final class SpareReading {
+final class SpareReading implements Examiner {
   private static final Logger LOG = LoggerFactory.getLogger(SpareReading.class);
 
   /** A member counts as away once another has been read for so many more windows. */
@@ -88,7 +89,8 @@ final class SpareReading {
   }
 
   /** Whether it is examining no difference. */
-  boolean idle() {
+  @Override
+  public boolean idle() {
     return !examining;
   }
 

@@ -6,6 +6,7 @@ import io.ledgerwatch.harness.facts.Chain;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.loss.CopySource;
+import io.ledgerwatch.harness.loss.Examiner;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.HashMap;
@@ -22,7 +23,7 @@ import java.util.stream.Stream;
  * position of a heartbeat which was sent after this leader had heard of the exhibit. How far the
  * audit has read would not do: the store is always further.
  */
-final class UpperBounds {
+final class UpperBounds implements Examiner {
   /** The member that gives positions may never come back. The exhibit then stays unbounded. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -55,7 +56,8 @@ final class UpperBounds {
     return heartbeat -> earlier.forEach(one -> one.sent.add(heartbeat));
   }
 
-  boolean idle() {
+  @Override
+  public boolean idle() {
     return unbounded()
         .map(this::wanted)
         .allMatch(one -> one.position.isEmpty() && loop.nanoTime() - one.since > PATIENCE_NANOS);
