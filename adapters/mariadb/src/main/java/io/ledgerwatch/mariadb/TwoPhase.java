@@ -26,9 +26,12 @@ record TwoPhase(String name) {
   static Optional<TwoPhase> of(Transactions batch, int transaction) {
     return IntStream.range(batch.firstWrite(transaction), batch.endWrite(transaction))
         .filter(write -> SqlTable.of(batch.keys().get(write)) == SqlTable.RECEIPT)
-        .filter(write -> !batch.values().isAbsent(write))
-        .mapToObj(write -> of(batch.keys().get(write), batch.values().get(write)))
-        .findFirst();
+        .boxed()
+        .findFirst()
+        .flatMap(
+            write ->
+                Optional.ofNullable(batch.values().get(write))
+                    .map(receipt -> of(batch.keys().get(write), receipt)));
   }
 
   private static TwoPhase of(long slot, byte[] receipt) {
