@@ -42,12 +42,14 @@ had held its bytes before the node saw the cut. The partition now outlasts the 3
 Every light run was given `min_load = 0.1`, since a test should not ask for speed. Review showed that in a run with a planned fault, the plan's
 load was also the only proof that load came back. That was taken back; the Go adapter's run and one other of 3 s ask for less.
 
-## Two more, in one run of CI
+## Three more
 
 | test | cause | whose |
 |---|---|---|
 | a campaign that is taken up again | It waited for the line "running seed-1", which is printed only after 5 s. A warm seed had ended by then. Each seed now waits in its hook until the test lets it go. | the test's |
 | prepared transfers of a killed worker | MySQL crashed. Heartbeats sent `XA RECOVER` once a second to find what was left prepared, and [that statement damages the server's memory](../docs/mysql-xa-recover.md). | MySQL's, and the product's for sending it |
+
+The test of MongoDB's torn snapshot lowered its example's rate to 40, and a sum then had to fall within a commit by luck. It took 27, 53 and 120 s, and once found nothing in its 120 s of load. At 400 a second, four runs of four found the bug within 10 s of load. The example now has that rate, and the test runs the example as it is.
 
 The first guess for the crash was the kill itself, but a plain script with 435 kills and no `XA RECOVER` did no harm.
 Sending the statement only after a fence had waited would have made the crash rarer, and left it. A transaction is now named after its slot and sequence number, which its fence knows, so nothing has to be listed. The test is unchanged.

@@ -193,7 +193,7 @@ class ShardedMongoIT {
 
   @Test
   void findsTheTornSnapshotByTheStoresOwnTotal() throws Exception {
-    try (Run run = Run.light(dir, "mongodb-torn-snapshot.toml", "--keep-store", LIGHT)) {
+    try (Run run = new Run(dir, "mongodb-torn-snapshot.toml", "--keep-store")) {
       JsonNode violation = run.awaitOnlyViolation();
 
       assertThat(violation.get("kind").asString()).isEqualTo("wrong-read");
