@@ -49,6 +49,28 @@ Rivals share no account. With one payer, the payer's row stops the second placin
 A hold is a lasting escrow account there, so the wrapper is left out and the same tallies apply.
 
 For UUID keys, mapping numbers to keys in every reader of the adapter would have touched the scans, both readers of the WAL and the followers. The run instead adds a column of numbers to the table that the setup has made, and passes keys to the functions. It is about 50 lines, and no reader changed.
+MySQL and MariaDB do the same. A subquery that looks the key up would suit any type of column, but a function may not write a table that its calling statement reads. So the writer works the key out, and passes it as text.
+
+### An overdraft limit
+
+| option | cost | outcome |
+|---|---|---|
+| Let the audit read signed numbers | "not a balance" is -1, and over 60 places on hot paths read a balance or test its sign | Not built. |
+| Tell teams to add the limit to their balances | nothing | That tests a ledger which they do not run. |
+| Add the limit in a wrapper of the store, as for holds | 100 lines, which share a base class with `HoldRows` | Chosen. No check changed. |
+
+A finding takes the limit off again in the one function that makes findings, so a report agrees with the team's own `SELECT`. Evidence keeps what the checks saw.
+
+### Comparing its other tables
+
+| option | outcome |
+|---|---|
+| One digest from each member, once it shows the last heartbeat | Enough to agree. It would accuse a member if anything else writes to the table between two reads, such as a job that empties an outbox. |
+| Follow those tables in the WAL and the binlog | It would name the commit, and needs a decoder for every type of column. Not built. |
+| A hash that the server works out | Quicker, and [it has been wrong before](bugs/digest-of-the-server.md). |
+| Rounds of digests, with a new heartbeat between them | Chosen. One round that agrees passes. Three equal rounds that disagree, with the same receipts on all members, fail. |
+
+We expected a stranger who writes with every commit to keep a lagging member from ever agreeing. In the simulation such runs passed, because each member is read just as it first shows the awaited heartbeat.
 
 ## A late request of an earlier run
 

@@ -1,11 +1,11 @@
 -- A card issuer's ledger: wallets with UUID keys in several currencies, split payments,
--- conversions, and authorizations that are captured or voided later.
+-- conversions, an overdraft of up to 50, and authorizations that are captured or voided later.
 CREATE TYPE currency AS ENUM ('EUR', 'USD', 'GBP');
 
 CREATE TABLE wallet (
   key      uuid PRIMARY KEY,
   currency currency NOT NULL,
-  funds    bigint NOT NULL CHECK (funds >= 0)
+  funds    bigint NOT NULL
 );
 
 CREATE TABLE request (id text PRIMARY KEY);
@@ -36,7 +36,7 @@ DECLARE
   leg record;
 BEGIN
   FOR leg IN SELECT * FROM unnest(wallets, amounts) AS legs (wallet, amount) ORDER BY wallet LOOP
-    UPDATE wallet SET funds = funds + leg.amount WHERE key = leg.wallet AND funds + leg.amount >= 0;
+    UPDATE wallet SET funds = funds + leg.amount WHERE key = leg.wallet AND funds + leg.amount >= -50;
     IF NOT FOUND THEN
       RETURN false;
     END IF;

@@ -1,7 +1,11 @@
--- Split payments and holds, for MySQL or MariaDB. The lists of a payment come as JSON arrays.
-CREATE TABLE account (id bigint PRIMARY KEY, balance bigint NOT NULL CHECK (balance >= 0));
+-- The ledger of cards.sql, for MySQL or MariaDB. The lists of a payment come as JSON arrays.
+CREATE TABLE wallet (
+  `key` char(36) PRIMARY KEY,
+  currency enum('EUR', 'USD', 'GBP') NOT NULL,
+  funds bigint NOT NULL
+);
 
-CREATE TABLE hold (escrow bigint PRIMARY KEY, payer bigint NOT NULL, amount bigint NOT NULL);
+CREATE TABLE hold (escrow char(36) PRIMARY KEY, payer char(36) NOT NULL, amount bigint NOT NULL);
 
 CREATE TABLE seen_request (id varchar(64) PRIMARY KEY);
 
@@ -17,11 +21,12 @@ CREATE FUNCTION post(accounts json, amounts json)
 RETURNS boolean MODIFIES SQL DATA
 BEGIN
   DECLARE leg int DEFAULT 0;
-  DECLARE whose, gain bigint;
+  DECLARE whose char(36);
+  DECLARE gain bigint;
   WHILE leg < json_length(accounts) DO
-    SET whose = json_extract(accounts, concat('$[', leg, ']'));
+    SET whose = json_unquote(json_extract(accounts, concat('$[', leg, ']')));
     SET gain = json_extract(amounts, concat('$[', leg, ']'));
-    UPDATE account SET balance = balance + gain WHERE id = whose AND balance + gain >= 0;
+    UPDATE wallet SET funds = funds + gain WHERE `key` = whose AND funds + gain >= -50;
     IF ROW_COUNT() = 0 THEN
       RETURN false;
     END IF;
@@ -30,19 +35,19 @@ BEGIN
   RETURN true;
 END //
 
-CREATE FUNCTION move(source bigint, target bigint, amount bigint)
+CREATE FUNCTION move(source char(36), target char(36), amount bigint)
 RETURNS boolean MODIFIES SQL DATA
-RETURN post(concat('[', source, ',', target, ']'), concat('[', -amount, ',', amount, ']')) //
+RETURN post(json_array(source, target), json_array(-amount, amount)) //
 
 CREATE FUNCTION pay(request varchar(64), accounts json, amounts json)
 RETURNS boolean MODIFIES SQL DATA
 RETURN IF(is_new(request), post(accounts, amounts), true) //
 
-CREATE FUNCTION transfer(request varchar(64), source bigint, target bigint, amount bigint)
+CREATE FUNCTION transfer(request varchar(64), source char(36), target char(36), amount bigint)
 RETURNS boolean MODIFIES SQL DATA
 RETURN IF(is_new(request), move(source, target, amount), true) //
 
-CREATE FUNCTION place_hold(request varchar(64), wanted bigint, source bigint, rival bigint, asked bigint)
+CREATE FUNCTION place_hold(request varchar(64), wanted char(36), source char(36), rival char(36), asked bigint)
 RETURNS boolean MODIFIES SQL DATA
 BEGIN
   DECLARE found int;
@@ -50,7 +55,7 @@ BEGIN
     RETURN true;
   END IF;
   -- Both escrow accounts are locked, so the two holds of one limit are placed in turn.
-  SELECT count(*) INTO found FROM account WHERE id IN (wanted, rival) FOR UPDATE;
+  SELECT count(*) INTO found FROM wallet WHERE `key` IN (wanted, rival) FOR UPDATE;
   SELECT count(*) INTO found FROM hold WHERE escrow IN (wanted, rival) FOR UPDATE;
   IF found > 0 THEN
     RETURN false;
@@ -59,10 +64,11 @@ BEGIN
   RETURN move(source, wanted, asked);
 END //
 
-CREATE FUNCTION capture_hold(request varchar(64), ended bigint, payee bigint)
+CREATE FUNCTION capture_hold(request varchar(64), ended char(36), payee char(36))
 RETURNS boolean MODIFIES SQL DATA
 BEGIN
-  DECLARE source, held bigint;
+  DECLARE source char(36);
+  DECLARE held bigint;
   IF NOT is_new(request) THEN
     RETURN true;
   END IF;
@@ -74,6 +80,6 @@ BEGIN
   RETURN move(ended, coalesce(payee, source), held);
 END //
 
-CREATE FUNCTION void_hold(request varchar(64), ended bigint)
+CREATE FUNCTION void_hold(request varchar(64), ended char(36))
 RETURNS boolean MODIFIES SQL DATA
 RETURN capture_hold(request, ended, NULL) //

@@ -38,6 +38,11 @@ public class ForwardingSnapshot implements Snapshots.Snapshot {
   }
 
   @Override
+  public CompletableFuture<TableDigests> digestTables() {
+    return snapshot.digestTables();
+  }
+
+  @Override
   public long rowsCompared() {
     return snapshot.rowsCompared();
   }

@@ -126,6 +126,11 @@ public class ForwardingStore implements Store {
   }
 
   @Override
+  public boolean hasLedgerTables() {
+    return inner.hasLedgerTables();
+  }
+
+  @Override
   public LongForks longForks() {
     return inner.longForks();
   }

@@ -46,7 +46,19 @@ public interface Snapshots {
           new StoreException(StoreException.Kind.UNAVAILABLE, "its snapshots run no queries"));
     }
 
-    /** How many rows {@link #comparePaths} has read so far. It is asked while that call runs. */
+    /**
+     * Reads every row of the ledger's tables, if the store {@link Store#hasLedgerTables}. It is a
+     * snapshot's last call, and may move on to a later view. It counts its rows, as it may be long.
+     */
+    default CompletableFuture<TableDigests> digestTables() {
+      return CompletableFuture.failedFuture(
+          new StoreException(StoreException.Kind.UNAVAILABLE, "its snapshots list no tables"));
+    }
+
+    /**
+     * How many rows {@link #comparePaths} or {@link #digestTables} has read so far. It is asked
+     * while that call runs.
+     */
     default long rowsCompared() {
       return 0;
     }

@@ -144,6 +144,14 @@ public interface Store extends AutoCloseable {
     return List.of();
   }
 
+  /**
+   * Whether a team's setup has made tables on the members. A run then owes a comparison of their
+   * {@link Snapshots.Snapshot#digestTables} after its load.
+   */
+  default boolean hasLedgerTables() {
+    return false;
+  }
+
   /** Only for members that share one history, and that have {@link #snapshots}. */
   default LongForks longForks() {
     return LongForks.UNSOUGHT;

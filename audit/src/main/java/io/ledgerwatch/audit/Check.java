@@ -16,5 +16,7 @@ public enum Check {
   /** Questions that a copy is asked in several ways. */
   STATEMENT,
   /** The limits that holds share. */
-  LIMIT
+  LIMIT,
+  /** The tables of a team's own ledger, compared between members. */
+  TABLES
 }

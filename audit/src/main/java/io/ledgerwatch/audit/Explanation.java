@@ -155,9 +155,14 @@ public final class Explanation {
             .map(value -> value.getKey() + " on " + names(value.getValue()))
             .collect(Collectors.joining("; "));
     String expected = Objects.toString(account.expected(), "");
-    if (expected.startsWith("-") && account.actual().containsValue(expected)) {
-      return "Account %d is below zero: a transfer took more than it had. It has %s."
-          .formatted(account.account(), held);
+    if (account.expected() != null
+        && account.expected() < -account.overdraft()
+        && account.actual().containsValue(expected)) {
+      String floor =
+          account.overdraft() == 0
+              ? "below zero: a transfer took more than it had"
+              : "beyond its overdraft limit of " + account.overdraft();
+      return "Account %d is %s. It has %s.".formatted(account.account(), floor, held);
     }
     String has = onlyRead ? "was read with" : "has";
     return expected.isEmpty()

@@ -99,6 +99,14 @@ public record Finding(
 
   /** The same, with these checks, and a further sentence on them. */
   public Finding with(List<FailedCheck> failed, String sentence) {
+    return with(accounts, failed, sentence);
+  }
+
+  public Finding withAccounts(List<Account> others) {
+    return with(others, checks, "");
+  }
+
+  private Finding with(List<Account> accounts, List<FailedCheck> failed, String sentence) {
     return new Finding(
         id,
         kind,
@@ -135,9 +143,14 @@ public record Finding(
    *
    * @param expected its right balance, or null if it should have no row or that is not known
    * @param actual the text of its row on each copy that was read; a copy with no row maps to null
+   * @param overdraft how far below zero it may be
    */
   public record Account(
-      long account, @Nullable Long expected, Map<String, @Nullable String> actual) {}
+      long account, @Nullable Long expected, Map<String, @Nullable String> actual, long overdraft) {
+    public Account(long account, @Nullable Long expected, Map<String, @Nullable String> actual) {
+      this(account, expected, actual, 0);
+    }
+  }
 
   /**
    * The acknowledged transfers that are gone, and the money that they moved.

@@ -29,7 +29,8 @@ public enum Kind {
   DISPUTED_OUTCOME("the store told a worker one outcome, and the transfer's slot shows another"),
   BROKEN_LIMIT("two holds exist at once, though the limit that they share covers only one"),
   FAILED_CHECK("a check of the plan gave rows"),
-  WRONG_STATEMENT("two answers in one transaction differ, though they must agree");
+  WRONG_STATEMENT("two answers in one transaction differ, though they must agree"),
+  DIFFERING_TABLE("a table of the ledger has other rows on one member than on another");
 
   private final String meaning;
 

@@ -3,7 +3,6 @@ package io.ledgerwatch.harness;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.EpochRange;
 import io.ledgerwatch.audit.copy.KeptReceipts;
-import io.ledgerwatch.audit.workload.HoldRows;
 import io.ledgerwatch.harness.auditor.AuditorNode;
 import io.ledgerwatch.harness.auditor.ChangeFile;
 import io.ledgerwatch.harness.auditor.WorkerLink;
@@ -67,8 +66,7 @@ public final class HarnessNode implements AutoCloseable {
       TenthsFile tenths,
       EpochRange epochs,
       boolean inAFleet) {
-    HarnessNode node =
-        new HarnessNode(spec.on(store), network, HoldRows.over(store, spec.bank()), dataDir);
+    HarnessNode node = new HarnessNode(spec.on(store), network, spec.bank().viewOf(store), dataDir);
     String self = network.self();
     if (spec.workerNodes().contains(self)) {
       node.startWorkers(tenths);

@@ -7,6 +7,7 @@ import io.ledgerwatch.harness.check.LastBalances;
 import io.ledgerwatch.harness.check.PassedWindows;
 import io.ledgerwatch.harness.check.WindowEnds;
 import io.ledgerwatch.harness.facts.Chain;
+import io.ledgerwatch.harness.facts.ComparedTables;
 import io.ledgerwatch.harness.facts.DropCounts;
 import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.harness.facts.HeldChecks;
@@ -57,6 +58,7 @@ public final class PartTypes extends SimpleModule {
     @JsonSubTypes.Type(value = OwnSums.class, name = "sums"),
     @JsonSubTypes.Type(value = SeenForks.class, name = "long-forks"),
     @JsonSubTypes.Type(value = Statements.class, name = "statements"),
+    @JsonSubTypes.Type(value = ComparedTables.class, name = "tables"),
     @JsonSubTypes.Type(value = SnapshotOnly.class, name = "snapshot-only"),
     @JsonSubTypes.Type(value = Witnesses.class, name = "witnesses"),
     @JsonSubTypes.Type(value = FollowerMarks.class, name = "followers"),

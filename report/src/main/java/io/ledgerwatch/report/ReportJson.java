@@ -55,6 +55,7 @@ public final class ReportJson {
           .add(Violation.class, "checks", List.of())
           .add(Violation.class, "commitLabel", null)
           .add(Violation.class, "lost", null)
+          .add(Violation.Account.class, "overdraft", 0L)
           .add(Violation.Transfer.class, "fee", 0L)
           .add(Violation.Transfer.class, "feeAccount", null)
           .add(Violation.Transfer.class, "furtherLegs", List.of())

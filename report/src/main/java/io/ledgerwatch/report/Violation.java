@@ -106,16 +106,18 @@ public record Violation(
    * @param actual its balance on the first blamed copy that is wrong; null if there is no row, or
    *     the row is not a number
    * @param onCopies the text of its row on each copy that was read; null where there is no row
+   * @param overdraft how far below zero it may be
    */
   public record Account(
       long account,
       @Nullable Long expected,
       @Nullable Long actual,
-      Map<String, @Nullable String> onCopies) {
+      Map<String, @Nullable String> onCopies,
+      long overdraft) {
 
-    /** Whether a copy holds anything but what is expected, or a balance below zero. */
+    /** Whether a copy holds anything but what is expected, or a balance beyond the limit. */
     public boolean wrongOn(String copy) {
-      return wrong(expected, onCopies, copy);
+      return wrong(expected, overdraft, onCopies, copy);
     }
   }
 
@@ -212,19 +214,22 @@ public record Violation(
     Long actual =
         blamed.stream()
             .filter(account.actual()::containsKey)
-            .max(Comparator.comparing(copy -> wrong(account.expected(), account.actual(), copy)))
+            .max(
+                Comparator.comparing(
+                    copy -> wrong(account.expected(), account.overdraft(), account.actual(), copy)))
             .map(account.actual()::get)
             .filter(
                 row -> row.matches("-?[0-9]{1,19}") && new BigInteger(row).bitLength() < Long.SIZE)
             .map(Long::valueOf)
             .orElse(null);
-    return new Account(account.account(), account.expected(), actual, account.actual());
+    return new Account(
+        account.account(), account.expected(), actual, account.actual(), account.overdraft());
   }
 
   private static boolean wrong(
-      @Nullable Long expected, Map<String, @Nullable String> rows, String copy) {
+      @Nullable Long expected, long overdraft, Map<String, @Nullable String> rows, String copy) {
     return rows.containsKey(copy)
-        && ((expected != null && expected < 0)
+        && ((expected != null && expected < -overdraft)
             || !Objects.equals(rows.get(copy), expected == null ? null : expected.toString()));
   }
 }

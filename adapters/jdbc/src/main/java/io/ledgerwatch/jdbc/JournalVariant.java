@@ -34,7 +34,14 @@ public abstract class JournalVariant extends JournalAdapter implements AdapterVa
     this.usual = usual;
     this.unusedOptions =
         Stream.concat(
-                Stream.of("setup", "account_table", "account_id", "account_balance"),
+                Stream.of(
+                    "setup",
+                    "account_table",
+                    "account_id",
+                    "account_balance",
+                    "account_key",
+                    "account_currency",
+                    "currency_codes"),
                 Stream.of(unusedOptions))
             .toList();
   }

@@ -92,6 +92,7 @@ abstract class BinlogAdapter implements StoreAdapter {
   public void validate(StoreSettings settings, Needs needs) {
     Throwaway.validate(MariaOptions.of(product, settings.options()), settings);
     Database.of(product, settings).columns().requireFor(settings.style());
+    Database.of(product, settings).columns().requireCodesFor(needs.currencies());
     MariaSetup.of(Database.of(product, settings));
     ReplicationMode mode = MariaOptions.of(product, settings.options()).replication();
     if (needs.reads() && mode == ReplicationMode.GALERA) {

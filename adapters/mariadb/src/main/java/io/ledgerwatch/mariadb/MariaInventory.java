@@ -144,10 +144,9 @@ record MariaInventory(Database database) {
             .find();
   }
 
-  /** The mark has the name, since {@code CREATE TABLE ... LIKE} and {@code RENAME} keep it. */
   private String stamp(Entry entry) {
     return entry.item().isTable()
-        ? "(set up by Ledgerwatch as " + database.name() + "." + entry.item().name() + ")"
+        ? database.setupMark(entry.item().name())
         : entry.text().isEmpty() ? birth(entry) : entry.text();
   }
 

@@ -152,7 +152,7 @@ record MariaSetup(Database database, Script script) {
     Sql.execute(connection, "START TRANSACTION");
     try {
       for (KeyRange some : List.of(new KeyRange(first, first + 2), new KeyRange(end - 1, end))) {
-        Sql.execute(connection, statements.fill(some, SqlTable.value("1000")));
+        Sql.execute(connection, statements.fill(connection, some, SqlTable.value("1000")));
       }
     } catch (SQLException e) {
       throw script.refusal(
@@ -215,6 +215,11 @@ record MariaSetup(Database database, Script script) {
               + database.name(table)
               + "; name yours in store.options.account_table");
     }
+    Optional<String> key = database.columns().accountKey();
+    if (key.isPresent()) {
+      requireType(connection, "account_key", key.get(), LedgerAccounts.KEY_TEXTS + "|binary");
+      new LedgerAccounts(database).addNumbers(connection);
+    }
     requireType(connection, "account_id", database.id(table), INTEGERS);
     requireType(connection, "account_balance", database.column(table), INTEGERS + "|decimal");
     if (database.indexed(connection, table).equals(database.name(table))) {
@@ -225,12 +230,10 @@ record MariaSetup(Database database, Script script) {
 
   private void requireType(Connection connection, String option, String column, String types)
       throws SQLException {
-    String type =
-        "SELECT data_type FROM information_schema.columns WHERE table_schema = ? AND table_name = ? AND column_name = ?";
     script.requireType(
         option,
         database.identifier(column),
-        Sql.text(connection, type, database.name(), database.label(SqlTable.ACCOUNT), column),
+        new LedgerAccounts(database).type(connection, column),
         types);
   }
 
@@ -253,6 +256,15 @@ record MariaSetup(Database database, Script script) {
     Optional<String> type = Sql.text(connection, returns, database.name());
     if (type.isPresent() && !type.get().matches(INTEGERS)) {
       throw script.wrongSignature("transfer returns " + type.get(), fees);
+    }
+    String takes =
+        "SELECT data_type FROM information_schema.parameters WHERE specific_schema = ? AND specific_name = 'transfer' AND routine_type = 'FUNCTION' AND ordinal_position = 2";
+    Optional<String> account = Sql.text(connection, takes, database.name());
+    if (database.columns().accountKey().isPresent()
+        && account.filter(one -> !one.matches(LedgerAccounts.KEY_TEXTS)).isPresent()) {
+      throw script.atFunction(
+          "transfer takes an account as %s, and with store.options.account_key it is given a UUID as text"
+              .formatted(account.get()));
     }
     Payment payment = new Payment("rehearsal", 0, 1, 1, 1, fees ? 1 : 0, null);
     try {

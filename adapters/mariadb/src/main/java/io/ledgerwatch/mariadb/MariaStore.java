@@ -188,6 +188,11 @@ final class MariaStore extends SqlStore<MariaStore.Copy> {
   }
 
   @Override
+  public boolean hasLedgerTables() {
+    return database.columns().setup().isPresent();
+  }
+
+  @Override
   public List<OwnTotal> ownTotals() {
     return SqlTotals.of(this, name -> reads.dialect());
   }

@@ -247,9 +247,8 @@ final class MariaWriter implements SqlWriter {
   /** Each filler has a stretch of its own, so that they meet on no page of the table. */
   private void fill(Nodes.Node node, KeyRange range, byte[] value) {
     for (long from = range.from(); from < range.to(); from += FILL_ROWS) {
-      String sql =
-          statements.fill(new KeyRange(from, Math.min(range.to(), from + FILL_ROWS)), value);
-      node.call(connection -> insert(connection, bounds(node, connection), sql));
+      KeyRange some = new KeyRange(from, Math.min(range.to(), from + FILL_ROWS));
+      node.call(on -> insert(on, bounds(node, on), statements.fill(on, some, value)));
     }
   }
 

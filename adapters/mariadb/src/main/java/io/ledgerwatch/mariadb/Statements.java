@@ -11,6 +11,8 @@ import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.kit.SpelledTransfer;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.sql.SqlTable;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -74,32 +76,45 @@ record Statements(Database database, Style style) {
   Stream<Step> pay(Payment payment) {
     LedgerCall other = payment.call();
     String call =
-        "%s.%s(_utf8mb4 x'%s', %s)"
+        "%s.%s(%s, %s)"
             .formatted(
                 database.quoted(),
                 other == null ? "transfer" : other.function().label(),
-                HexFormat.of().formatHex(payment.id().getBytes(UTF_8)),
+                text(payment.id()),
                 other == null ? arguments(payment) : arguments(other));
     Stream<String> original = Stream.ofNullable(payment.original()).map(this::hasCommitted);
     return Stream.concat(Stream.of(call), original)
         .map(condition -> new Step(ASK + condition, true));
   }
 
-  private static String arguments(Payment payment) {
-    String fee = payment.fee() == 0 ? "" : ", " + payment.feeAccount() + ", " + payment.fee();
-    return payment.source() + ", " + payment.target() + ", " + payment.amount() + fee;
+  private String arguments(Payment payment) {
+    LedgerAccounts accounts = new LedgerAccounts(database);
+    String fee =
+        payment.fee() == 0
+            ? ""
+            : ", " + accounts.argument(payment.feeAccount()) + ", " + payment.fee();
+    return accounts.argument(payment.source())
+        + ", "
+        + accounts.argument(payment.target())
+        + ", "
+        + payment.amount()
+        + fee;
   }
 
-  /** A list is passed as a JSON array. */
-  private static String arguments(LedgerCall call) {
+  private String arguments(LedgerCall call) {
+    LedgerAccounts accounts = new LedgerAccounts(database);
     if (call.function() == LedgerCall.Function.PAY) {
-      return "'" + call.accounts() + "', '" + call.amounts() + "'";
+      return accounts.argument(call.accounts()) + ", '" + call.amounts() + "'";
     }
     return Stream.concat(
-            call.accounts().stream()
-                .map(one -> one == LedgerCall.NO_ACCOUNT ? "NULL" : one.toString()),
+            call.accounts().stream().map(accounts::argument),
             call.amounts().stream().map(String::valueOf))
         .collect(Collectors.joining(", "));
+  }
+
+  /** Any text as a constant. */
+  static String text(String text) {
+    return "_utf8mb4 x'" + HexFormat.of().formatHex(text.getBytes(UTF_8)) + "'";
   }
 
   /**
@@ -132,22 +147,12 @@ record Statements(Database database, Style style) {
         .collect(Collectors.joining("; ", bounds.begin() + "; ", "; " + bounds.commit()));
   }
 
-  String fill(KeyRange range, byte[] value) {
+  String fill(Connection connection, KeyRange range, byte[] value) throws SQLException {
     SqlTable table = SqlTable.of(range.from());
     String literal = literal(table, value);
     if (table == SqlTable.ACCOUNT && database.columns().setup().isPresent()) {
-      // IGNORE would hide a setup's errors, and fire its triggers again.
-      long first = Keys.index(range.from());
-      long last = Keys.index(range.to() - 1);
-      return "INSERT INTO %s (%s) SELECT seq, %s FROM JSON_TABLE('%s', '$[*]' COLUMNS (seq bigint PATH '$')) ids WHERE seq NOT IN (SELECT %s FROM %1$s WHERE %5$s BETWEEN %d AND %d)"
-          .formatted(
-              database.name(table),
-              database.quotedPair(table),
-              literal,
-              Arrays.toString(LongStream.rangeClosed(first, last).toArray()),
-              database.quotedId(table),
-              first,
-              last);
+      return new LedgerAccounts(database)
+          .open(connection, Keys.index(range.from()), Keys.index(range.to() - 1), literal);
     }
     return LongStream.range(range.from(), range.to())
         .mapToObj(key -> "(" + Keys.index(key) + "," + literal + ")")

@@ -16,6 +16,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
+import io.ledgerwatch.api.TableDigests;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.kit.LogFolder;
 import io.ledgerwatch.api.kit.Options;
@@ -149,6 +150,67 @@ abstract class LedgersOnServers extends ReplicatedServers {
     assertThatThrownBy(() -> adapter.claim(plan, NEEDS))
         .hasMessageContainingAll("the login has " + grant, "GRANT CREATE USER");
     assertThat(newest(0)).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"char(36)", "binary(16)"})
+  void accountsAreOpenedWithKeysAndCurrenciesAndFunctionsAreGivenTheKeys(String type)
+      throws IOException {
+    String setup =
+        """
+        CREATE TABLE account (uid %s PRIMARY KEY, money varchar(9) NOT NULL, balance bigint);
+        DELIMITER //
+        CREATE FUNCTION transfer(k text, payer char(36), payee char(36), amount bigint) RETURNS boolean
+        RETURN EXISTS (SELECT 1 FROM account WHERE ledgerwatch_number = 1 AND money = 'it''s'
+          AND hex(uid) IN (hex(payee), upper(replace(payee, '-', ''))))""";
+    StoreSettings plan =
+        withConfinedSetup(setup.formatted(type))
+            .withOptions(
+                Map.of(
+                    "account_key",
+                    "uid",
+                    "account_currency",
+                    "money",
+                    "currency_codes",
+                    "EUR, it's"));
+    adapter.claim(plan, NEEDS);
+    try (Store ledger = adapter.open(plan)) {
+      ledger.fill(new KeyRange(0, 2), "5".getBytes(UTF_8)).join();
+
+      assertThat(pay(ledger, 1)).isEqualTo(Commits.Status.COMMITTED);
+    }
+    adapter.remove(plan);
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void aSetupsTablesHaveOneDigestOnAllMembersUntilAValueDiffers() throws IOException {
+    String setup =
+        """
+        CREATE TABLE entry (id int PRIMARY KEY, raw blob, flags bit(3), place point, doc json, at timestamp NULL)//
+        INSERT INTO entry VALUES (1, x'fe', 5, point(1, 2), '{"a": 1}', now())""";
+    StoreSettings plan = withConfinedSetup(ACCOUNTS + setup);
+    adapter.claim(plan, NEEDS);
+    try (Store ledger = adapter.open(plan)) {
+      newest(1);
+      TableDigests first = digests(ledger, 0);
+      assertThat(first.tables()).containsOnlyKeys("account", "entry");
+      assertThat(digests(ledger, 1)).isEqualTo(first);
+
+      change("UPDATE our_run.entry SET raw = x'ff'");
+
+      assertThat(digests(ledger, 0).tables().get("entry"))
+          .startsWith("1 rows")
+          .isNotEqualTo(first.tables().get("entry"));
+    }
+    adapter.remove(plan);
+  }
+
+  private static TableDigests digests(Store store, int member) {
+    try (Snapshots.Snapshot snapshot =
+        store.snapshots().orElseThrow().open(store.copies().get(member)).join()) {
+      return snapshot.digestTables().join();
+    }
   }
 
   @Test

@@ -114,6 +114,11 @@ final class PostgresStore extends SqlStore<PostgresStore.Copy> {
   }
 
   @Override
+  public boolean hasLedgerTables() {
+    return members.servers().get(0).layout().columns().setup().isPresent();
+  }
+
+  @Override
   public boolean takesChains() {
     return true;
   }

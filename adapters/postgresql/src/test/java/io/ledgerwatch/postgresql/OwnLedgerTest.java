@@ -19,6 +19,7 @@ import io.ledgerwatch.api.Payment;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
+import io.ledgerwatch.api.TableDigests;
 import io.ledgerwatch.api.Transactions;
 import java.io.IOException;
 import java.util.List;
@@ -87,6 +88,41 @@ class OwnLedgerTest extends OnASharedServer {
       }
     } finally {
       ADAPTER.release(settings); // The next style's claim must clear it.
+    }
+  }
+
+  @Test
+  void aDigestCoversEveryColumnOfEachTableThatASetupMadeAndNamesThoseThatItLeavesOut()
+      throws Exception {
+    String setup =
+        """
+        CREATE TABLE "Entry" (at timestamptz, note text) PARTITION BY LIST (note);
+        CREATE TABLE rest PARTITION OF "Entry" DEFAULT;
+        INSERT INTO "Entry" VALUES ('2020-01-01 00:00Z', 'a');
+        CREATE UNLOGGED TABLE scratch (n int);
+        """;
+    StoreSettings settings = custom("digested", TABLE + function("") + setup);
+
+    try (Bank bank = OwnLedger.open(settings)) {
+      TableDigests before = digests(bank);
+      server.column("UPDATE digested.rest SET note = 'b' RETURNING note");
+      TableDigests after = digests(bank);
+
+      assertThat(bank.store().hasLedgerTables()).isTrue();
+      assertThat(before.tables()).containsOnlyKeys("account", "rest");
+      assertThat(before.leftOut()).containsExactly(Map.entry("scratch", "it is unlogged"));
+      assertThat(after.tables().get("account")).isEqualTo(before.tables().get("account"));
+      assertThat(after.tables().get("rest"))
+          .startsWith("1 rows")
+          .isNotEqualTo(before.tables().get("rest"));
+    }
+    ADAPTER.remove(settings);
+  }
+
+  private static TableDigests digests(Bank bank) {
+    try (Snapshots.Snapshot snapshot =
+        bank.store().snapshots().orElseThrow().open("primary").join()) {
+      return snapshot.digestTables().join();
     }
   }
 

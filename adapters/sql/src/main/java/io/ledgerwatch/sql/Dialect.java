@@ -6,6 +6,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -91,6 +92,11 @@ public interface Dialect {
 
   /** How the plan's checks are run in such a transaction. */
   SqlChecks checks();
+
+  /** Present if the plan has a setup. */
+  default Optional<SetupTables> setupTables() {
+    return Optional.empty();
+  }
 
   /** Fails if the transaction has used a table or an index that is newer than its snapshot. */
   default void requireAsInSnapshot(Connection connection) throws SQLException {}

@@ -19,7 +19,7 @@ final class PathDigest {
     this.key = key | 1;
   }
 
-  /** Takes a row as text that starts with its id. */
+  /** Takes a row as text. Its block follows from the id that it starts with, if it has one. */
   void add(byte[] row) {
     long hash = key;
     for (byte next : row) {

@@ -6,6 +6,7 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.TableDigests;
 import io.ledgerwatch.api.kit.Pool;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -103,6 +104,14 @@ public final class SqlSnapshot implements Snapshots.Snapshot {
                     return new BothPaths(reads.dialect(), () -> count(shelter)).compare(connection);
                   }
                 }));
+  }
+
+  @Override
+  public CompletableFuture<TableDigests> digestTables() {
+    Dialect dialect = reads.dialect();
+    return sheltered(
+        new LedgerDigest(dialect, dialect.setupTables().orElseThrow(), () -> count(Shelter.NONE))
+            ::read);
   }
 
   @Override

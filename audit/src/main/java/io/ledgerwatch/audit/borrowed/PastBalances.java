@@ -109,8 +109,8 @@ final class PastBalances {
   private void widen(long account, long by) {
     int cell = (int) (account % lows.length);
     inexact.set(cell);
-    lows[cell] -= Math.max(0, Math.min(-by, bank.total() + lows[cell]));
-    highs[cell] += Math.max(0, Math.min(by, bank.total() - highs[cell]));
+    lows[cell] -= Math.max(0, Math.min(-by, bank.spendable() + lows[cell]));
+    highs[cell] += Math.max(0, Math.min(by, bank.spendable() - highs[cell]));
     bits[cell] |= Long.rotateLeft(bits[cell], (int) by);
   }
 
@@ -129,7 +129,7 @@ final class PastBalances {
   boolean mayHaveHad(long account, long balance) {
     int cell = (int) (account % lows.length);
     long distance = balance - bank.openingBalance(account);
-    if (distance == 0 || (unbounded && balance <= bank.total())) {
+    if (distance == 0 || (unbounded && balance <= bank.spendable())) {
       return true;
     }
     long word = inexact.get(cell) ? bits[cell] : words.get(wordKey(account, distance));

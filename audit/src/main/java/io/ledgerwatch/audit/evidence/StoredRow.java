@@ -97,7 +97,7 @@ record StoredRow(long key, long version, long verified, boolean opening, List<Vi
     return sound.stream()
         .max(
             Comparator.<View, Boolean>comparing(
-                    one -> Objects.equals(one.snapshotSum, bank.total()))
+                    one -> Objects.equals(one.snapshotSum, bank.spendable()))
                 .thenComparingLong(
                     one ->
                         sound.stream()

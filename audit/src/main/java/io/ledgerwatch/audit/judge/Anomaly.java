@@ -170,8 +170,24 @@ public record Anomaly(
   /** A wrong answer that names no row. With no copy, the store chose which one gave it. */
   static Anomaly ofAnAnswer(Kind kind, @Nullable String copy, long after, long through) {
     List<String> copies = Stream.ofNullable(copy).toList();
+    return ofAnswers(kind, copies, copies, after, through);
+  }
+
+  /** The same for answers that several copies gave. */
+  static Anomaly ofAnswers(
+      Kind kind, List<String> copies, List<String> examined, long after, long through) {
     return new Anomaly(
-        kind, copies, copies, Blame.UNPROVEN, null, after, through, List.of(), List.of(), null, "");
+        kind,
+        copies,
+        examined,
+        Blame.UNPROVEN,
+        null,
+        after,
+        through,
+        List.of(),
+        List.of(),
+        null,
+        "");
   }
 
   /** An anomaly of one copy that lies between two positions, with no commit to blame. */

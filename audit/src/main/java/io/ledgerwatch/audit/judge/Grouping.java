@@ -2,6 +2,7 @@ package io.ledgerwatch.audit.judge;
 
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.workload.Overdrafts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -50,9 +51,14 @@ public final class Grouping {
 
   public static List<Entry> entries(Judge judge, List<Filing> filings, SearchExtent coverage) {
     return FailedChecks.entries(
-        judge,
-        filings,
-        others -> StatementRule.entries(judge, others, rest -> replayable(judge, rest, coverage)));
+            judge,
+            filings,
+            others ->
+                StatementRule.entries(judge, others, rest -> replayable(judge, rest, coverage)))
+        .stream()
+        .map(
+            one -> new Entry(Overdrafts.asStored(one.finding, judge.setting().bank()), one.filings))
+        .toList();
   }
 
   /** Exhibits that only another entry's hold together are parted, as a replay would part them. */

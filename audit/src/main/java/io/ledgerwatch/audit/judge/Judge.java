@@ -24,6 +24,7 @@ import io.ledgerwatch.audit.exhibit.StepExhibit;
 import io.ledgerwatch.audit.exhibit.StoredRowExhibit;
 import io.ledgerwatch.audit.exhibit.SumExhibit;
 import io.ledgerwatch.audit.exhibit.SurvivorExhibit;
+import io.ledgerwatch.audit.exhibit.TableExhibit;
 import io.ledgerwatch.audit.exhibit.VanishedExhibit;
 import io.ledgerwatch.audit.workload.Workload;
 import java.util.List;
@@ -74,6 +75,8 @@ public final class Judge {
       return StatementRule.anomalies(setting.bank(), sum);
     } else if (exhibit instanceof StatementExhibit statement) {
       return StatementRule.anomalies(statement);
+    } else if (exhibit instanceof TableExhibit table) {
+      return StatementRule.anomalies(table);
     } else if (exhibit instanceof CopyStateMismatch remains) {
       return CopyStateRule.anomalies(setting.bank(), remains);
     } else if (exhibit instanceof BranchExhibit branch) {

@@ -6,8 +6,11 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.exhibit.StatementExhibit;
 import io.ledgerwatch.audit.exhibit.SumExhibit;
+import io.ledgerwatch.audit.exhibit.TableExhibit;
 import io.ledgerwatch.audit.judge.Grouping.Entry;
 import io.ledgerwatch.audit.workload.Bank;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,9 +22,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Judges what a copy works out by itself. Its own sum of all accounts must be the bank's total, and
- * the answers to a statement must agree. Such an answer names no row and no commit, so it yields to
- * any other entry that can be its cause, and adds nothing to that.
+ * Judges what a copy works out by itself. Its own sum of all accounts must be the bank's total, the
+ * answers to a statement must agree, and so must the members' digests of a ledger's table. Such an
+ * answer names no row and no commit, so it yields to any other entry that can be its cause, and
+ * adds nothing to that.
  */
 final class StatementRule {
   /** A filing whose answer is wrong. Those with one {@code id} make one entry. */
@@ -40,6 +44,22 @@ final class StatementRule {
     return Answer.dissenting(stated.answers()).isEmpty()
         ? List.of()
         : List.of(Anomaly.ofAnAnswer(Kind.WRONG_STATEMENT, stated.copy(), 0, stated.through()));
+  }
+
+  /** It blames the members outside a majority that agrees, and all if there is none. */
+  static List<Anomaly> anomalies(TableExhibit table) {
+    if (!table.differsAtRest()) {
+      return List.of();
+    }
+    Map<String, String> digests = table.rounds().get(0);
+    List<String> members = List.copyOf(digests.keySet());
+    List<String> odd =
+        members.stream()
+            .filter(
+                one ->
+                    2 * Collections.frequency(digests.values(), digests.get(one)) <= members.size())
+            .toList();
+    return List.of(Anomaly.ofAnswers(Kind.DIFFERING_TABLE, odd, members, 0, table.through()));
   }
 
   /** The entries of all other exhibits, and one for each question that those leave over. */
@@ -71,10 +91,33 @@ final class StatementRule {
   private static Wrong described(Bank bank, Filing filing, Anomaly anomaly) {
     String kind = anomaly.kind().label();
     if (filing.exhibit() instanceof StatementExhibit stated) {
-      String name = stated.statement().replaceAll("[^A-Za-z0-9-]", "-");
-      return new Wrong(filing, anomaly, kind + "-" + name, summary(stated));
+      return new Wrong(filing, anomaly, id(kind, stated.statement()), summary(stated));
+    }
+    if (filing.exhibit() instanceof TableExhibit table) {
+      return new Wrong(filing, anomaly, id(kind, table.table()), summary(table));
     }
     return new Wrong(filing, anomaly, kind + "-sum", summary(bank, (SumExhibit) filing.exhibit()));
+  }
+
+  private static String id(String kind, String name) {
+    return kind + "-" + name.replaceAll("[^A-Za-z0-9-]", "-");
+  }
+
+  private static String summary(TableExhibit table) {
+    Map<String, List<String>> members = new LinkedHashMap<>();
+    table
+        .rounds()
+        .get(0)
+        .forEach(
+            (member, digest) ->
+                members.computeIfAbsent(digest, any -> new ArrayList<>()).add(member));
+    return Explanation.printable(
+        "After the load, the members had the same transfers, and the table \"%s\" differed between them: %s."
+            .formatted(
+                table.table(),
+                members.entrySet().stream()
+                    .map(one -> one.getKey() + " on " + Explanation.names(one.getValue()))
+                    .collect(Collectors.joining("; "))));
   }
 
   private static String summary(Bank bank, SumExhibit sum) {
@@ -135,6 +178,8 @@ final class StatementRule {
   }
 
   private static boolean isAnAnswer(Filing filing) {
-    return filing.exhibit() instanceof SumExhibit || filing.exhibit() instanceof StatementExhibit;
+    return filing.exhibit() instanceof SumExhibit
+        || filing.exhibit() instanceof StatementExhibit
+        || filing.exhibit() instanceof TableExhibit;
   }
 }

@@ -1,6 +1,7 @@
 package io.ledgerwatch.audit.workload;
 
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Decimal;
 
 /**
@@ -10,6 +11,10 @@ import io.ledgerwatch.audit.Decimal;
  * <p>The {@link HoldPool} follow the accounts. To every check a hold is one more account, which
  * opens with 0: {@link HoldRows} shows an absent hold so.
  *
+ * <p>To every check a balance is what its account can still spend, so it is never negative: {@link
+ * Overdrafts} adds the account's {@link #overdraft} to what the store holds.
+ *
+ * @param total the sum of the balances as the store holds them
  * @param skew the Zipf exponent of the accounts attempted; 0 is uniform
  */
 public record Bank(long seed, long accounts, long total, double skew, long maxAmount, Terms terms) {
@@ -20,6 +25,11 @@ public record Bank(long seed, long accounts, long total, double skew, long maxAm
 
   public HoldPool holds() {
     return new HoldPool(this);
+  }
+
+  /** The store as every check of this bank must see it. */
+  public Store viewOf(Store store) {
+    return Overdrafts.over(HoldRows.over(store, this), this);
   }
 
   /** How many keys it has: the accounts, and then the holds. */
@@ -41,7 +51,21 @@ public record Bank(long seed, long accounts, long total, double skew, long maxAm
     return Math.min(range.to(), size());
   }
 
+  /** How far below zero the row with this key may be in the store. */
+  public long overdraft(long key) {
+    return key < accounts ? terms.overdraft() : 0;
+  }
+
+  /** The sum of the balances as the checks see them. */
+  public long spendable() {
+    return total + accounts * terms.overdraft();
+  }
+
   public long openingBalance(long account) {
+    return openingAsStored(account) + overdraft(account);
+  }
+
+  public long openingAsStored(long account) {
     return account >= accounts ? 0 : total / accounts + (account < total % accounts ? 1 : 0);
   }
 
@@ -64,12 +88,12 @@ public record Bank(long seed, long accounts, long total, double skew, long maxAm
 
   /** Whether an account of a sound store can hold so much. */
   public boolean isWithinLimits(long balance) {
-    return balance >= 0 && balance <= total;
+    return balance >= 0 && balance <= spendable();
   }
 
   /** Whether the count and the sum of all keys in one snapshot are right. */
   public boolean conserves(long rows, long sum) {
-    return rows == size() && sum == total;
+    return rows == size() && sum == spendable();
   }
 
   /** The same for the store's own count and sum, which leave out the holds that are absent. */

@@ -39,21 +39,40 @@ final class LedgerChecks {
                         "it refused or failed to pay %d from a balance of %d"
                             .formatted(AMOUNT, opening.get(0))));
     requireBalances(paid, "a payment of " + AMOUNT + (fee == 0 ? "" : " with a fee of " + fee));
-    long tooMuch = paid.get(0) - fee + 1;
+    long tooMuch = paid.get(0) + terms.overdraft() - fee + 1;
     ContractBreach.require(
         pay(SLOT + 1, new Payment("w0-1-1", SOURCE, TARGET, tooMuch, FEE_ACCOUNT, fee, null))
             .isEmpty(),
-        "it took %d from a balance of %d",
+        "it took %d from a balance of %d, and bank.overdraft is %d",
         tooMuch + fee,
-        paid.get(0));
-    if (terms.repeat() == 0) {
-      return "it moves the money, and refuses an overdraft";
+        paid.get(0),
+        terms.overdraft());
+    if (terms.repeat() > 0) {
+      Payment.Original original = new Payment.Original(SLOT, first.first().after());
+      var unused =
+          pay(SLOT + 2, new Payment("w0-1-0", SOURCE, TARGET, AMOUNT, FEE_ACCOUNT, fee, original));
+      requireBalances(paid, "a repeat of that payment");
     }
-    Payment.Original original = new Payment.Original(SLOT, first.first().after());
-    var unused =
-        pay(SLOT + 2, new Payment("w0-1-0", SOURCE, TARGET, AMOUNT, FEE_ACCOUNT, fee, original));
-    requireBalances(paid, "a repeat of that payment");
-    return "it moves the money, refuses an overdraft, and moves nothing in a repeat";
+    String refuses = "refuses an overdraft";
+    if (terms.overdraft() > 0) {
+      overdrawAndRepay(tooMuch - 1, fee, terms.overdraft());
+      refuses += " only beyond " + terms.overdraft();
+    }
+    return terms.repeat() == 0
+        ? "it moves the money, and " + refuses
+        : "it moves the money, " + refuses + ", and moves nothing in a repeat";
+  }
+
+  private void overdrawAndRepay(long amount, long fee, long limit) {
+    ContractBreach.require(
+        pay(SLOT + 3, new Payment("w0-1-3", SOURCE, TARGET, amount, FEE_ACCOUNT, fee, null))
+            .isPresent(),
+        "it refused to take an account to -%d, which bank.overdraft allows",
+        limit);
+    ContractBreach.require(
+        pay(SLOT + 4, new Payment("w0-1-4", TARGET, SOURCE, amount, FEE_ACCOUNT, fee, null))
+            .isPresent(),
+        "it refused a payment to an account that is overdrawn");
   }
 
   /** The accounts are not the plan's bank, so any rows say nothing of a check. */

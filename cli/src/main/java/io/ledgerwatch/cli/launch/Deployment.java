@@ -232,7 +232,7 @@ public final class Deployment implements AutoCloseable {
 
   /** Empties the store's prefix for this run, and gives the adapter's warnings. */
   List<String> claim() {
-    return claim(plan.bank().size(), plan.bank().openingBalance(0));
+    return claim(plan.bank().size(), plan.bank().openingAsStored(0));
   }
 
   private List<String> claim(long accounts, long firstBalance) {
@@ -303,7 +303,7 @@ public final class Deployment implements AutoCloseable {
                       new Joining.Prefix(
                           new RunMark(open),
                           claim,
-                          marked -> tryLogs(marked, plan.bank().openingBalance(0))));
+                          marked -> tryLogs(marked, plan.bank().openingAsStored(0))));
       run =
           new Joining(plan, folder, Objects.requireNonNull(site.host()), prefix)
               .await(limit, pause);

@@ -22,6 +22,7 @@ import io.ledgerwatch.api.ShardLogs;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.TableDigests;
 import io.ledgerwatch.api.Transactions;
 import java.time.Duration;
 import java.util.List;
@@ -326,6 +327,11 @@ final class CutOffStore extends ForwardingStore {
     @Override
     public CompletableFuture<List<Snapshots.Mismatch>> comparePaths() {
       return call(inner::comparePaths);
+    }
+
+    @Override
+    public CompletableFuture<TableDigests> digestTables() {
+      return call(inner::digestTables);
     }
 
     @Override

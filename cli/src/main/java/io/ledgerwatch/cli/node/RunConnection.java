@@ -127,7 +127,7 @@ public final class RunConnection implements AutoCloseable {
     Follower log = Objects.requireNonNull(Topology.readers(wiring.followers()).get(network.self()));
     StoreAdapter adapter = adapters().adapter(log.kind());
     FollowedLog.Beginning beginning =
-        RunMark.beginning(mark, wiring.spec().bank().openingBalance(0));
+        RunMark.beginning(mark, wiring.spec().bank().openingAsStored(0));
     return bookmark -> adapter.openLog(log.settings(), beginning, bookmark);
   }
 

@@ -63,6 +63,7 @@ public record Wiring(
           .add(StoreSettings.class, "settings", Map.of())
           .add(StoreSettings.class, "style", Style.CONDITIONAL)
           .add(Terms.class, "mix", Mix.PLAIN)
+          .add(Terms.class, "overdraft", 0L)
           .add(Wiring.class, "followers", List.of())
           .add(Wiring.class, "size", null);
 

@@ -51,7 +51,7 @@ final class PlanReader {
         "ingredients",
         "hooks");
     Ingredients ingredients = IngredientReader.read(root);
-    PlanTable bankTable = root.table("bank").only("accounts", "total", "currencies");
+    PlanTable bankTable = root.table("bank").only("accounts", "total", "currencies", "overdraft");
     PlanTable loadTable =
         root.table("load")
             .only(
@@ -68,14 +68,21 @@ final class PlanReader {
                 "shared_limits");
     PlanTable pass = root.table("pass").only("min_load", "max_pause");
     long accounts = bankTable.whole("accounts", ACCOUNTS, 2, MAX_ACCOUNTS);
+    long total =
+        bankTable.whole("total", LEAST_BALANCE * Math.max(ACCOUNTS, accounts), 1, MAX_TOTAL);
+    long overdraft = bankTable.whole("overdraft", 0, 0, (MAX_TOTAL - total) / accounts);
+    if (overdraft > 0 && style(loadTable) != Style.CUSTOM) {
+      throw bankTable.error(
+          "overdraft", "needs load.style = \"custom\": only your own functions can allow one");
+    }
     Bank bank =
         new Bank(
             root.whole("seed", 1, Long.MIN_VALUE, Long.MAX_VALUE),
             accounts,
-            bankTable.whole("total", LEAST_BALANCE * Math.max(ACCOUNTS, accounts), 1, MAX_TOTAL),
+            total,
             loadTable.decimal("skew", 0.9, 5),
             loadTable.whole("max_amount", 5, 1, MAX_AMOUNT),
-            MixReader.addTo(terms(loadTable, accounts), root, accounts));
+            MixReader.addTo(terms(loadTable, accounts), root, accounts).withOverdraft(overdraft));
     Plan.Load load =
         new Plan.Load(loadTable.count("workers", 400, 1, MAX_WORKERS), rate(loadTable));
     Plan.Fleet fleet = FleetReader.read(root.table("fleet"));

@@ -41,6 +41,9 @@ final class PlanTree {
     if (terms.fee() > 0) {
       load.put("fee", terms.fee()).put("fee_accounts", terms.feeAccounts());
     }
+    if (terms.overdraft() > 0) {
+      bank.put("overdraft", terms.overdraft());
+    }
     mix(bank, load, terms.mix());
     ObjectNode harness =
         root.putObject("harness")

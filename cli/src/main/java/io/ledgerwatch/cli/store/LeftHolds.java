@@ -40,7 +40,7 @@ public final class LeftHolds {
 
   public static void empty(Store store, Bank bank) {
     KeyRange holds = bank.holds().keys();
-    byte[] any = Decimal.bytes(bank.openingBalance(0));
+    byte[] any = Decimal.bytes(bank.openingAsStored(0));
     Retry.within(PATIENCE, "cannot insert the holds", () -> LogTrial.join(store.fill(holds, any)));
     for (long from = holds.from(); from < holds.to(); from += KEYS_IN_A_BATCH) {
       long[] keys = LongStream.range(from, holds.to()).limit(KEYS_IN_A_BATCH).toArray();

@@ -74,6 +74,7 @@ class PlanFileTest {
           load.shared_limits = true     | p.toml:1: load.shared_limits: needs load.holds
           store.history = false;load = {holds = 1, shared_limits = true} | p.toml:2: load.shared_limits: needs store.history
           load.repeat = 0.1             | p.toml:1: load.repeat: needs load.style = "custom"
+          bank.overdraft = 5            | p.toml:1: bank.overdraft: needs load.style = "custom"
           load.fee_accounts = 2         | p.toml:1: load.fee_accounts: needs load.fee
           bank.accounts = 3;load = {fee = 1, fee_accounts = 4} | p.toml:2: load.fee_accounts: expected a whole number from 1 to 3
           [[checks]];name = "a"         | p.toml:1: checks[0].query: is missing
@@ -158,12 +159,13 @@ class PlanFileTest {
         text(
             """
     duration = "8h"
+    bank.overdraft = 7
     load = {style = "custom", repeat = 0.01, fee = 2}
     checks = [{name = "a", query = "select '?'; -- b\\n"}]
     """);
     Plan plan = file.plan();
 
-    assertThat(plan.bank().terms()).isEqualTo(new Terms(true, 0.01, 2, 4));
+    assertThat(plan.bank().terms()).isEqualTo(new Terms(true, 0.01, 2, 4).withOverdraft(7));
     assertThat(plan.checks())
         .containsExactly(new CheckQuery("a", "select '?'; -- b\n", Duration.ofMinutes(48)));
     assertThat(text(plan.toToml()).plan()).isEqualTo(plan);

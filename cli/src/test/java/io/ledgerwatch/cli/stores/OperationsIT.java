@@ -64,11 +64,7 @@ class OperationsIT {
   @Test
   void aSoundLedgerOnMariadbPasses() throws Exception {
     Program.assumeInstalled("mariadbd");
-    expectPass(
-        "mariadb-replicas.toml",
-        BANK,
-        LOAD.formatted(",shared_limits=true,style='custom',repeat=0.02"),
-        "store.options.setup=" + LEDGERS.resolve("mysql-cards.sql"));
+    expectPass("ledger/mysql-cards.toml", "store.kind=mariadb");
   }
 
   @ParameterizedTest

@@ -88,7 +88,7 @@ final class Checks {
     Tally rows = reading.total().rows();
     Tally earlier = Objects.requireNonNull(start.snapshots.get(copy)).total().rows();
     window.snapshots.put(copy, reading);
-    drift.put(copy, rows.sum() - bank.total());
+    drift.put(copy, rows.sum() - bank.spendable());
     if (!history.isGap() && !earlier.plus(history.total().rows()).equals(rows)) {
       fail(window, copy, reading.total().conserves(bank) ? Check.CONTINUITY : Check.TOTAL);
     }

@@ -20,7 +20,9 @@ public enum Duty {
   /** Enough commits of each kind of operation that is drawn. It lists kinds in place of copies. */
   OPERATIONS,
   /** The search for long forks, if the plan forbids them. It is owed by the store as a whole. */
-  ONE_ORDER;
+  ONE_ORDER,
+  /** The comparison of a ledger's tables after the load. It is owed by the store as a whole. */
+  TABLES;
 
   /** Why the facts do not show this check as done on a copy. No facts at all is such a reason. */
   List<Reason> undone(String copy, Setting setting, Facts facts) {
@@ -31,6 +33,7 @@ public enum Duty {
       case STATEMENTS -> facts.part(Statements.NONE).undone(copy);
       case OPERATIONS -> facts.part(OperationCounts.NONE).undone(copy);
       case ONE_ORDER -> facts.part(SeenForks.NONE).undone();
+      case TABLES -> facts.part(ComparedTables.NONE).undone();
       case DROPS -> facts.part(DropCounts.NONE).undone(copy, facts);
     };
   }

@@ -62,6 +62,9 @@ public record LeaderView(
         .part(Statements.NONE)
         .checkedThrough()
         .ifPresent(position -> checked.put(Check.STATEMENT, position));
+    if (facts.part(ComparedTables.NONE).isDone()) {
+      checked.put(Check.TABLES, facts.part(ComparedTables.NONE).through());
+    }
     return new RunState(
         leader,
         reachesStore,

@@ -35,6 +35,7 @@ final class Duties {
             Owed.duty(
                 Duty.ONE_ORDER,
                 store.longForks() == LongForks.FORBIDDEN ? List.of("the store") : List.of()))
+        .merge(TableWatch.isOwed(store) ? Owed.duty(Duty.TABLES, List.of("the store")) : Owed.NONE)
         .merge(Owed.noPauseOver(spec.maxPause()));
   }
 }

@@ -77,7 +77,7 @@ final class OrderChecks implements OrderedReads.Listener {
       if (store.kind(name).atomic() && !copy.hasOwnPast()) {
         copies.add(
             new OrderedReads(
-                copy, spec.bank().total(), spec.workerNodes().size(), loop, book, this));
+                copy, spec.bank().spendable(), spec.workerNodes().size(), loop, book, this));
       }
     }
     if (!copies.isEmpty()) {

@@ -133,7 +133,8 @@ public record Page(Report report) {
 
   public static String describe(Check check) {
     return switch (check) {
-      case TOTAL -> "Each snapshot has the bank's total, every account, and no negative balance.";
+      case TOTAL ->
+          "Each snapshot has the bank's total, every account, and none that is overdrawn beyond its limit.";
       case COMMITS -> "Each commit's balance changes match its receipt.";
       case CONTINUITY -> "Each snapshot is the one before plus the history between them.";
       case AGREEMENT -> "The copies are the same at the same version.";
@@ -143,6 +144,7 @@ public record Page(Report report) {
       case LIMIT -> "Two holds that share a limit never exist at once.";
       case SUM -> "The total that the store itself gives is the bank's.";
       case STATEMENT -> "Each statement has one answer, however a copy is asked for it.";
+      case TABLES -> "After the load, the ledger's tables have the same rows on every member.";
       case QUERY -> "The plan's own checks give no row on any member.";
     };
   }

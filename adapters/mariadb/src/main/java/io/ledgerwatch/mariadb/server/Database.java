@@ -3,6 +3,7 @@ package io.ledgerwatch.mariadb.server;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.sql.Dialect;
 import io.ledgerwatch.sql.LedgerNames;
+import io.ledgerwatch.sql.SetupTables;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlChecks;
 import io.ledgerwatch.sql.SqlTable;
@@ -38,6 +39,14 @@ public record Database(Product product, String name, LedgerNames columns) implem
   /** The run's table of this name, if it has one. */
   public Optional<SqlTable> table(String label) {
     return Stream.of(SqlTable.values()).filter(table -> label(table).equals(label)).findFirst();
+  }
+
+  /**
+   * Ends the comment of a table that a setup has made. It has the name, since {@code CREATE TABLE
+   * ... LIKE} and {@code RENAME} keep a comment.
+   */
+  public String setupMark(String table) {
+    return "(set up by Ledgerwatch as " + name + "." + table + ")";
   }
 
   public String quoted() {
@@ -108,6 +117,11 @@ public record Database(Product product, String name, LedgerNames columns) implem
     String engine =
         "SELECT engine FROM information_schema.tables WHERE table_schema = ? AND table_name = ?";
     return Sql.text(connection, engine, name, label(table)).equals(Optional.of("InnoDB"));
+  }
+
+  @Override
+  public Optional<SetupTables> setupTables() {
+    return columns.setup().map(any -> new MariaSetupTables(this));
   }
 
   @Override

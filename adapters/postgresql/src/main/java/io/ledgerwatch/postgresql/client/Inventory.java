@@ -119,6 +119,15 @@ public record Inventory(SchemaNames layout) {
     return list(connection).isPresent();
   }
 
+  /** Runs a query with one parameter on {@code ours}, the catalog and OID of each listed object. */
+  <T> List<T> query(Connection connection, Sql.RowReader<T> reader, String select, String parameter)
+      throws SQLException {
+    String list =
+        list(connection)
+            .orElseThrow(() -> new SQLException("the list of the setup's objects is gone"));
+    return Sql.list(connection, reader, OURS + select, list, parameter);
+  }
+
   /** Drops all that is listed. Refuses if that would take anything else along. */
   public void drop(Connection connection) throws SQLException {
     Optional<String> list = list(connection);

@@ -6,6 +6,7 @@ import io.ledgerwatch.api.LedgerCall;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.sql.Dialect;
 import io.ledgerwatch.sql.LedgerNames;
+import io.ledgerwatch.sql.SetupTables;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlChecks;
 import io.ledgerwatch.sql.SqlTable;
@@ -185,11 +186,17 @@ public record SchemaNames(String database, String schema, LedgerNames columns) i
   @Override
   public void eachRow(Connection connection, String select, Consumer<byte[]> rows)
       throws SQLException {
+    copy(connection, "(" + select + ")", rows);
+  }
+
+  /** Streams a table, or a query in brackets. */
+  static void copy(Connection connection, String source, Consumer<byte[]> rows)
+      throws SQLException {
     CopyOut copy =
         connection
             .unwrap(BaseConnection.class)
             .getCopyAPI()
-            .copyOut("COPY (" + select + ") TO STDOUT");
+            .copyOut("COPY " + source + " TO STDOUT");
     for (byte[] row = copy.readFromCopy(); row != null; row = copy.readFromCopy()) {
       rows.accept(row);
     }
@@ -259,6 +266,11 @@ public record SchemaNames(String database, String schema, LedgerNames columns) i
   public Rows rows(Connection connection, SqlTable table, String select, long first, long last)
       throws SQLException {
     return PackedRows.read(connection, table, select, first, last);
+  }
+
+  @Override
+  public Optional<SetupTables> setupTables() {
+    return columns.setup().map(any -> new PostgresSetupTables(this));
   }
 
   @Override

@@ -10,7 +10,6 @@ import io.ledgerwatch.audit.copy.KeptReceipts;
 import io.ledgerwatch.audit.evidence.Evidence;
 import io.ledgerwatch.audit.evidence.Replay;
 import io.ledgerwatch.audit.evidence.UnreadableEvidenceException;
-import io.ledgerwatch.audit.workload.HoldRows;
 import io.ledgerwatch.audit.workload.OperationKind;
 import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.Roster;
@@ -325,7 +324,7 @@ public abstract class RunSchedule extends Schedule {
 
   @Override
   public Store connect(SimNode node) {
-    return HoldRows.over(cluster.connect(node), spec.bank());
+    return spec.bank().viewOf(cluster.connect(node));
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.TableDigests;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.judge.Text;
@@ -159,7 +160,7 @@ final class Connection implements Store, Pins {
   private static OwnTotal.Answer sum(SimCopy copy) {
     long at = copy.newest();
     long[] keys = copy.keys(at, KeyRange.table(Keys.ACCOUNTS));
-    long sum = Arrays.stream(keys).map(key -> Text.balance(copy.value(key, at))).sum();
+    long sum = Arrays.stream(keys).map(key -> Teller.signed(copy.value(key, at))).sum();
     return new OwnTotal.Answer(
         "sum", at, keys.length, BigDecimal.valueOf(sum).setScale(2), copy.value(Heartbeat.KEY, at));
   }
@@ -245,6 +246,11 @@ final class Connection implements Store, Pins {
   }
 
   /** A snapshot, which dies when its copy goes down. */
+  @Override
+  public boolean hasLedgerTables() {
+    return cluster.teller.showsTables && snapshots().isPresent();
+  }
+
   private final class Open implements Snapshots.Snapshot {
     private final SimCopy copy;
     private final long position;
@@ -278,6 +284,11 @@ final class Connection implements Store, Pins {
     public CompletableFuture<CheckRows> check(CheckQuery query) {
       node.schedule(Duration.ofNanos(cluster.teller.queryNanos), () -> queried.complete(null));
       return queried.thenCompose(done -> call(() -> cluster.teller.query(alive().name(), version)));
+    }
+
+    @Override
+    public CompletableFuture<TableDigests> digestTables() {
+      return call(() -> cluster.teller.digests(alive().name(), version));
     }
 
     @Override

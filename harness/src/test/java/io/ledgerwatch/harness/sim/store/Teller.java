@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.sim.store;
 import io.ledgerwatch.api.CheckRows;
 import io.ledgerwatch.api.Payment;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.TableDigests;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.judge.Text;
@@ -12,6 +13,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** A team's own function and checks, in a {@link Cluster}. Its tables are the cluster's log. */
@@ -43,6 +45,9 @@ public final class Teller {
   /** Null while the function is sound. */
   public Flaw flaw;
 
+  /** Whether the function forgets to look at the overdraft limit. */
+  public boolean lendsTooMuch;
+
   /** How long a query takes. */
   public long queryNanos;
 
@@ -51,6 +56,12 @@ public final class Teller {
 
   /** For each member that has lost an entry by itself, the version that it had then. */
   public final Map<String, Long> damaged = new HashMap<>();
+
+  /** Whether the store declares the ledger's tables, so that the members are compared. */
+  public boolean showsTables;
+
+  /** How many entries another program has written by now. */
+  public LongSupplier strangersEntries = () -> 0;
 
   Teller(Cluster cluster) {
     this.cluster = cluster;
@@ -71,13 +82,12 @@ public final class Teller {
             .findFirst()
             .orElse(null);
     boolean moves = earlier == null || overlooks(earlier, batch, now);
+    boolean overdraws = spendable(payment.source()) < payment.amount() + payment.fee();
     Payment.Original original = payment.original();
     if (original != null && !original.value().equals(value(original.key(), List.of()))) {
       cluster.world.mark("a repeat without its original");
       return null;
-    } else if (moves
-        ? balance(payment.source(), List.of()) < payment.amount() + payment.fee()
-        : cluster.world.chance(0.2)) {
+    } else if (moves ? overdraws && !lendsTooMuch : cluster.world.chance(0.2)) {
       return null;
     }
     boolean threeLegs =
@@ -99,10 +109,17 @@ public final class Teller {
       cluster.world.mark(
           now - earlier.at < OVERLAP_NANOS ? "an overlapping repeat" : "a late repeat");
     }
+    if (balance(payment.source(), writes) < 0) {
+      cluster.world.mark("an overdraft");
+    }
     writes.addAll(receipt);
     Commit commit = cluster.take(writes);
     boolean flawed =
-        earlier != null || uncredited || flaw == Flaw.MISSING_LOCK || flaw == Flaw.LOST_ENTRY;
+        earlier != null
+            || overdraws
+            || uncredited
+            || flaw == Flaw.MISSING_LOCK
+            || flaw == Flaw.LOST_ENTRY;
     commit.call = moves ? new Call(payment.id(), batch, now, flawed) : null;
     return commit;
   }
@@ -123,6 +140,20 @@ public final class Teller {
     return new CheckRows(List.of("tx"), rows, false);
   }
 
+  /** The ledger's one table, which has an entry for each payment, in a snapshot of a member. */
+  TableDigests digests(String copy, long version) {
+    if (copy.equals(failingOn)) {
+      throw new StoreException(StoreException.Kind.UNAVAILABLE, "permission denied");
+    }
+    long paid =
+        cluster.log.stream().filter(one -> one.call != null && one.version <= version).count();
+    long entries =
+        paid
+            - (version >= damaged.getOrDefault(copy, Long.MAX_VALUE) ? 1 : 0)
+            + strangersEntries.getAsLong();
+    return new TableDigests(paid + " receipts", Map.of("entry", entries + " rows"), Map.of());
+  }
+
   private boolean overlooks(Call earlier, Transactions batch, long now) {
     return flaw == Flaw.NO_KEY
         || (flaw == Flaw.CHECK_THEN_INSERT
@@ -135,8 +166,17 @@ public final class Teller {
     writes.add(new Commit.Write(account, Long.toString(balance(account, writes) + amount)));
   }
 
+  private long spendable(long account) {
+    return balance(account, List.of()) + cluster.bank.overdraft(account);
+  }
+
   private long balance(long account, List<Commit.Write> own) {
-    return Text.balance(value(account, own));
+    return signed(value(account, own));
+  }
+
+  /** A balance that may be overdrawn. */
+  static long signed(String text) {
+    return text != null && text.matches("-[0-9]+") ? Long.parseLong(text) : Text.balance(text);
   }
 
   private String value(long key, List<Commit.Write> own) {

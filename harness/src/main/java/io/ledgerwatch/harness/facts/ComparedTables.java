@@ -1,0 +1,39 @@
+package io.ledgerwatch.harness.facts;
+
+import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
+import java.util.List;
+
+/**
+ * How far the tables of a team's own ledger are known to be the same on all members.
+ *
+ * @param owed the ordinal of the close's last heartbeat
+ * @param agreed the highest such ordinal at or after which all members have agreed
+ * @param through a position before the snapshots in which they did
+ * @param trouble what has kept them from being compared, or nothing
+ */
+public record ComparedTables(long owed, long agreed, long through, String trouble)
+    implements Part<ComparedTables> {
+  public static final ComparedTables NONE = new ComparedTables(0, 0, 0, "");
+
+  public boolean isDone() {
+    return agreed > 0 && agreed >= owed;
+  }
+
+  @Override
+  public ComparedTables merge(ComparedTables other) {
+    return new ComparedTables(
+        Math.max(owed, other.owed),
+        Math.max(agreed, other.agreed),
+        Math.max(through, other.through),
+        trouble.compareTo(other.trouble) < 0 ? other.trouble : trouble);
+  }
+
+  /** See {@link Duty#TABLES}. */
+  List<Reason> undone() {
+    String text = "After the load, the ledger's tables could not be compared between the members. ";
+    return isDone()
+        ? List.of()
+        : List.of(new Reason(ReasonCode.CLOSING_INCOMPLETE, (text + trouble).strip()));
+  }
+}
