@@ -2,6 +2,8 @@ package io.ledgerwatch.harness.worker;
 
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.RunSpec;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -62,6 +64,10 @@ final class Pacer {
   private static final long MAX_YIELD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Limit limit;
+
+  /** What was in flight as each open round began. Rounds end in about that order. */
+  private final Queue<Integer> begunWith = new ArrayDeque<>();
+
   private final int otherNodes;
   private final long minGapNanos;
   private final boolean chains;
@@ -176,8 +182,17 @@ final class Pacer {
     return (int) Math.max(1, Math.min(wanted, largestRound()));
   }
 
+  /**
+   * How many slots a far store's attempts may need, and 0 for a near one. A slot is still taken
+   * while its outcome goes to the log.
+   */
+  long slotsForTheDistance() {
+    return limit.isFar() ? 2L * limit.attempts(mostOwed()) : 0;
+  }
+
   void started(long now, int size) {
     inFlight += size;
+    begunWith.add(inFlight);
     startedAt = now;
     if (rate > 0) {
       notBefore = now + (long) (size * MIN_SHARE / rate * NANOS_PER_SECOND);
@@ -207,6 +222,7 @@ final class Pacer {
     } else if (committed > 0 && size * 2 > largestRound()) {
       limit.grow(size);
     }
+    limit.leapIfFar(begunWith.remove(), storeNanos);
     if (chains && rate > 0) {
       // Each of the others needs a turn, after the round that it has in flight and will lose.
       long turns = otherNodes == 0 ? 0 : otherNodes + 1;
@@ -218,6 +234,7 @@ final class Pacer {
   /** Takes a round that the log or the store failed, which says nothing about conflicts. */
   void abandoned(int size, long now) {
     inFlight -= size;
+    begunWith.remove();
     notBefore = now + REST_NANOS;
     limit.shrink(size);
   }

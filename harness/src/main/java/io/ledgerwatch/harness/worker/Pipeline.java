@@ -156,7 +156,11 @@ final class Pipeline {
   }
 
   private boolean startRound() {
-    Round round = draw(Math.min(pacer.roundSize(), reads.largestRound()));
+    int wanted = Math.min(pacer.roundSize(), reads.largestRound());
+    Round round = draw(wanted);
+    if (round.size() < wanted) {
+      streams.widenTo(pacer.slotsForTheDistance());
+    }
     if (round.size() == 0) {
       return false;
     }

@@ -9,12 +9,17 @@ import io.ledgerwatch.wire.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The workers of one node and their streams: opens, replaces and closes them. */
+/**
+ * The workers of one node and their streams: opens, replaces and closes them. A worker has one
+ * stream at a time, unless the store is so far away that one ring of slots is too short for it.
+ */
 final class WorkerStreams {
   /** Each opening is five calls. Thousands at once wait for each other until all time out. */
   private static final int MAX_OPENING = 128;
@@ -30,8 +35,12 @@ final class WorkerStreams {
   private final List<WorkerStream> retired = new ArrayList<>();
 
   private final Deque<Worker> toOpen = new ArrayDeque<>();
+
+  /** The workers for which an id is being claimed. Two claims of one worker would clash. */
+  private final Set<Integer> opening = new HashSet<>();
+
+  private final int mostStreams;
   private StreamIds ids = StreamIds.ANY;
-  private int opening;
   private int turn;
 
   WorkerStreams(
@@ -48,6 +57,7 @@ final class WorkerStreams {
     for (int number = first; number < spec.workers(); number += spec.workerNodes().size()) {
       workers.add(new Worker(number));
     }
+    mostStreams = workers.size() * spec.mostRings();
   }
 
   int size() {
@@ -104,6 +114,18 @@ final class WorkerStreams {
     openMore();
   }
 
+  /**
+   * Doubles the streams, if all are open and have fewer slots than this. The next order opens the
+   * new ones.
+   */
+  void widenTo(long slots) {
+    if ((long) workers.size() * spec.slots() < slots
+        && 2 * workers.size() <= mostStreams
+        && workers.stream().allMatch(worker -> worker.openStream() != null)) {
+      List.copyOf(workers).forEach(worker -> workers.add(new Worker(worker.number)));
+    }
+  }
+
   void retireAll() {
     toOpen.clear();
     workers.forEach(this::retire);
@@ -133,9 +155,10 @@ final class WorkerStreams {
   }
 
   private void openMore() {
-    while (opening < MAX_OPENING && !toOpen.isEmpty()) {
+    while (opening.size() < MAX_OPENING
+        && !toOpen.isEmpty()
+        && opening.add(toOpen.element().number)) {
       Worker worker = toOpen.remove();
-      opening++;
       loop.when(log.open(worker.number, ids), (writer, failure) -> opened(worker, writer, failure));
     }
   }
@@ -150,7 +173,7 @@ final class WorkerStreams {
         new WorkerStream(
             writer, spec.slots(), spec.keepsReceipts(), spec.bank().terms().repeat() > 0);
     book.opened(writer.stream());
-    opening--;
+    opening.remove(worker.number);
     openMore();
   }
 

@@ -15,7 +15,6 @@ import io.ledgerwatch.harness.sim.engine.SimReplyDisk;
 import io.ledgerwatch.harness.sim.engine.SimStore;
 import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.engine.World;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,9 +84,6 @@ class ContentionTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "attempts in flight rise slowly, and slots are too few for long rounds that abort",
-      failsWith = "to be between")
   void andEnoughOfThemThoughMostAttemptsAbortOnHotAccounts() {
     store.takeChains();
     assertThat(shareCommitted(200_000, 0.9, 17_000, 2, 1100)).isBetween(0.8, 1.02);
