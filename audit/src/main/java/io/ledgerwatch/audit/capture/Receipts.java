@@ -55,6 +55,20 @@ public record Receipts(Longs streams, Longs sequences, Longs positions, Longs di
     return new Receipts(streams, sequences, positions, digests, Weights.plus(moved, later.moved));
   }
 
+  /** The receipts of one transfer. They do not say what it has moved. */
+  public Receipts only(TransferId id) {
+    Receipts its = new Receipts(1);
+    for (int i = 0; i < size(); i++) {
+      if (id(i).equals(id)) {
+        its.streams.add(id.stream());
+        its.sequences.add(id.sequence());
+        its.positions.add(positions.get(i));
+        its.digests.add(digests.get(i));
+      }
+    }
+    return its;
+  }
+
   public int size() {
     return streams.size();
   }

@@ -28,6 +28,20 @@ public record TalliedRead(
     return pieces.isEmpty() || !holes.isEmpty();
   }
 
+  /** The copy that served it. With the next two, it needs a piece. */
+  public String copy() {
+    return pieces.get(0).copy();
+  }
+
+  /** The position above which its history begins. */
+  public long after() {
+    return pieces.stream().mapToLong(Piece::after).min().orElseThrow();
+  }
+
+  public long through() {
+    return pieces.stream().mapToLong(Piece::through).max().orElseThrow();
+  }
+
   /** Whether nothing is missing but what the store has replaced. */
   boolean covers() {
     return holes.stream().allMatch(Hole::replaced);

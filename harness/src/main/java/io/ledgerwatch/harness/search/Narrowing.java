@@ -4,7 +4,6 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Capture;
-import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.capture.Receipts;
@@ -12,18 +11,10 @@ import io.ledgerwatch.audit.capture.Versions;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.TalliedRead;
-import io.ledgerwatch.wire.Loop;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -32,30 +23,19 @@ import java.util.stream.IntStream;
  * from such a slice is the transfer before a wrong one, and another receipt of the same transfer.
  * If the wrong slices are more than the leader has room for, the earliest are taken.
  *
- * @param cuts by the tally of a copy's whole window, how that is cut
+ * @param readings each distinct reading, whole ones first; none if all of the window is needed
  * @param chosen a bit for each slice that is needed
- * @param speakers the copies that speak for all in the slices that are left out
+ * @param leavesOutDifferences whether slices in which the copies differ did not fit
  * @param withTransfers a bit for each slice in which all copies are alike and show a transfer
  */
 record Narrowing(
-    Map<PieceTally, Versions> cuts, long chosen, List<TalliedRead> speakers, long withTransfers) {
-  static final Narrowing NONE = new Narrowing(Map.of(), -1, List.of(), 0);
-
-  /** A window with no more transfers than this is quicker to fetch than to narrow. */
-  static final long WHOLE_TRANSFERS = 20_000;
-
-  /** At most what one transfer's changes take of an answer. */
-  private static final long TRANSFER_BYTES = 128;
-
-  private static final Duration LIMIT = Duration.ofSeconds(2);
-
-  /** For a window that cannot be fetched whole, so that there is no quicker way to give up for. */
-  private static final Duration ALIGNING_LIMIT = Duration.ofSeconds(20);
+    List<Sliced> readings, long chosen, boolean leavesOutDifferences, long withTransfers) {
+  static final Narrowing NONE = new Narrowing(List.of(), -1, false, 0);
 
   /**
    * One reading, tallied slice by slice.
    *
-   * @param numbered whether its copy promises the members' positions
+   * @param numbered whether it lists each commit at the members' position
    */
   record Sliced(TalliedRead reading, Versions cut, List<PieceTally> slices, boolean numbered) {
     boolean isLike(Sliced other, int slice) {
@@ -65,61 +45,16 @@ record Narrowing(
           ? mine.equals(theirs)
           : mine.rows().equals(theirs.rows()) && mine.transfers().equals(theirs.transfers());
     }
-  }
 
-  /**
-   * Narrows readings that list every commit of the window. Any others are needed whole, and so are
-   * those whose slices cannot be had. Readings of different versions are cut only if they may not
-   * fit, as that takes all their receipts.
-   */
-  static CompletableFuture<Narrowing> of(
-      Loop loop, Auditors auditors, Executor slowWork, Map<String, TalliedRead> readings) {
-    Layout layout = auditors.layout();
-    Map<PieceTally, TalliedRead> byTally = new LinkedHashMap<>();
-    readings.values().forEach(reading -> byTally.putIfAbsent(reading.total(), reading));
-    List<TalliedRead> distinct = List.copyOf(byTally.values());
-    Set<List<Long>> spans =
-        readings.values().stream()
-            .flatMap(reading -> reading.pieces().stream())
-            .map(piece -> List.of(piece.after(), piece.through()))
-            .collect(Collectors.toSet());
-    boolean alike = spans.size() == 1 && readings.keySet().stream().allMatch(layout::isNumbered);
-    long room = auditors.room().answerBytes() / TRANSFER_BYTES;
-    long whole = alike ? Math.min(room, WHOLE_TRANSFERS) : room;
-    if (readings.values().stream().anyMatch(TalliedRead::isGap)
-        || !readings.keySet().stream().allMatch(layout::listsCommits)
-        || distinct.stream().allMatch(one -> one.total().transfers().count() <= whole)) {
-      return CompletableFuture.completedFuture(NONE);
+    /** Whether the slice lies wholly in a gap of its copy's history. */
+    boolean lacks(int slice) {
+      return reading.isGap()
+          && reading.pieces().stream()
+              .noneMatch(
+                  piece ->
+                      Math.max(piece.after(), cut.after(slice))
+                          < Math.min(piece.through(), cut.through(slice)));
     }
-    Piece first = distinct.get(0).pieces().get(0);
-    CompletableFuture<List<Versions>> cuts =
-        alike
-            ? CompletableFuture.completedFuture(
-                Collections.nCopies(distinct.size(), Versions.cut(first.after(), first.through())))
-            : new AlignedCuts(loop, auditors, slowWork).of(distinct);
-    return auditors
-        .patience()
-        .within(
-            loop,
-            alike ? LIMIT : ALIGNING_LIMIT,
-            cuts.thenCompose(
-                each ->
-                    Futures.all(
-                        IntStream.range(0, each.size())
-                            .mapToObj(i -> slice(auditors, readings, distinct.get(i), each.get(i)))
-                            .toList())))
-        .thenApply(sliced -> sliced.map(each -> of(each, room)).orElse(NONE));
-  }
-
-  private static CompletableFuture<Sliced> slice(
-      Auditors auditors, Map<String, TalliedRead> all, TalliedRead reading, Versions cut) {
-    boolean numbered =
-        all.entrySet().stream()
-            .filter(copy -> copy.getValue().total().equals(reading.total()))
-            .anyMatch(copy -> auditors.layout().isNumbered(copy.getKey()));
-    return auditors
-        .slices(reading.pieces(), cut)
-        .thenApply(slices -> new Sliced(reading, cut, slices, numbered));
   }
 
   /**
@@ -132,14 +67,9 @@ record Narrowing(
     boolean allFit = true;
     List<Integer> wrong = new ArrayList<>();
     long withTransfers = 0;
-    for (int i = 0; i < Versions.SLICES; i++) {
-      int slice = i;
-      long transfers =
-          readings.stream()
-              .mapToLong(one -> one.slices.get(slice).transfers().count())
-              .max()
-              .orElse(0);
-      if (readings.stream().anyMatch(one -> isWrong(one, readings, slice))) {
+    for (int slice = 0; slice < Versions.SLICES; slice++) {
+      long transfers = transfers(readings, slice);
+      if (isWrong(readings, slice)) {
         wrongTransfers += transfers;
         allFit &= wrong.isEmpty() || wrongTransfers <= room / 2;
         if (allFit) {
@@ -149,38 +79,63 @@ record Narrowing(
         withTransfers |= 1L << slice;
       }
     }
-    Map<PieceTally, Versions> cuts = new HashMap<>();
     long last = 0;
     for (Sliced one : readings) {
-      cuts.put(one.reading.total(), one.cut);
-      long through = one.reading.pieces().stream().mapToLong(Piece::through).max().orElseThrow();
-      last |= 1L << one.cut.slice(through);
+      last |= 1L << one.cut.slice(one.reading.through());
     }
-    List<TalliedRead> all = readings.stream().map(Sliced::reading).toList();
-    return new Narrowing(cuts, last, allFit ? all.subList(0, 1) : all, withTransfers).with(wrong);
+    return new Narrowing(readings, last, !allFit && readings.size() > 1, withTransfers).with(wrong);
   }
 
-  private static boolean isWrong(Sliced one, List<Sliced> all, int slice) {
-    return !one.slices.get(slice).commitsMatchReceipts()
-        || !all.stream().allMatch(other -> one.isLike(other, slice));
+  private static long transfers(List<Sliced> readings, int slice) {
+    return readings.stream()
+        .mapToLong(one -> one.slices.get(slice).transfers().count())
+        .max()
+        .orElse(0);
   }
 
-  /**
-   * Whether slices in which the copies differ did not fit, so that no copy speaks for the others.
-   */
-  boolean leavesOutDifferences() {
-    return speakers.size() > 1;
+  private static boolean isWrong(List<Sliced> all, int slice) {
+    List<Sliced> serving = all.stream().filter(one -> !one.lacks(slice)).toList();
+    return serving.stream()
+        .anyMatch(
+            one ->
+                !one.slices.get(slice).commitsMatchReceipts()
+                    || !serving.stream().allMatch(other -> one.isLike(other, slice)));
+  }
+
+  /** How many transfers a copy has in the chosen slices, at most. */
+  long transfers() {
+    return IntStream.range(0, Versions.SLICES)
+        .filter(slice -> (chosen >>> slice & 1) != 0)
+        .mapToLong(slice -> transfers(readings, slice))
+        .sum();
   }
 
   /** What is needed of one of the readings. */
   Versions versions(TalliedRead reading) {
-    return new Versions(cuts.getOrDefault(reading.total(), Versions.ALL).ends(), chosen);
+    return new Versions(sliced(reading).map(Sliced::cut).orElse(Versions.ALL).ends(), chosen);
+  }
+
+  /** The pieces whose slices were tallied for one of the readings. */
+  List<Piece> pieces(TalliedRead reading) {
+    return sliced(reading)
+        .map(Sliced::reading)
+        .filter(sliced -> sliced.copy().equals(reading.copy()))
+        .orElse(reading)
+        .pieces();
+  }
+
+  private Optional<Sliced> sliced(TalliedRead reading) {
+    return readings.stream().filter(one -> one.reading.total().equals(reading.total())).findFirst();
   }
 
   /** Adds every slice in which the receipt of one of some transfers was written. */
   CompletableFuture<Narrowing> withReceiptsOf(Auditors auditors, List<TransferId> ids, int slots) {
+    boolean oneSpeaksForAll =
+        !leavesOutDifferences && readings.stream().noneMatch(one -> one.reading.isGap());
     return Futures.all(
-            speakers.stream()
+            readings.stream()
+                .limit(oneSpeaksForAll ? 1 : readings.size())
+                .map(Sliced::reading)
                 .flatMap(
                     speaker ->
                         ids.stream()
@@ -224,6 +179,6 @@ record Narrowing(
     for (int slice : slices) {
       more |= 1L << slice | Long.highestOneBit(withTransfers & ((1L << slice) - 1));
     }
-    return new Narrowing(cuts, more, speakers, withTransfers);
+    return new Narrowing(readings, more, leavesOutDifferences, withTransfers);
   }
 }

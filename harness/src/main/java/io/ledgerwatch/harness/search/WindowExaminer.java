@@ -153,12 +153,10 @@ final class WindowExaminer {
     if (!readings.isEmpty()) {
       asked.add(end.ordinal());
     }
-    return Narrowing.of(loop, auditors, slowWork, readings)
-        .thenCompose(
-            narrowing -> {
-              leftOut |= narrowing.leavesOutDifferences();
-              return find(start, end, readings, narrowing);
-            })
+    Narrower narrower = new Narrower(loop, auditors, slowWork, slots, readings.values());
+    return narrower
+        .first()
+        .thenCompose(narrowing -> find(start, end, readings, narrower, narrowing))
         .thenComposeAsync(
             found -> {
               boolean all = found.map(some -> some.sides.size()).orElse(0) == readings.size();
@@ -196,10 +194,15 @@ final class WindowExaminer {
 
   /** Fetches rows until they hold every receipt of the transfers that they put in doubt. */
   private CompletableFuture<Optional<Found>> find(
-      Window start, Window end, Map<String, TalliedRead> readings, Narrowing narrowing) {
+      Window start,
+      Window end,
+      Map<String, TalliedRead> readings,
+      Narrower narrower,
+      Narrowing narrowing) {
+    leftOut |= narrowing.leavesOutDifferences();
     Function<String, Versions> versions =
         copy -> narrowing.versions(Objects.requireNonNull(readings.get(copy)));
-    return histories(readings, versions)
+    return histories(readings, narrowing)
         .thenCompose(
             histories -> {
               if (histories.isEmpty()) {
@@ -213,32 +216,21 @@ final class WindowExaminer {
               return narrowing.equals(Narrowing.NONE)
                   ? searched.thenApply(Optional::of)
                   : searched.thenComposeAsync(
-                      found -> widen(start, end, readings, narrowing, found), loop);
+                      found ->
+                          narrower
+                              .widen(narrowing, found.search.involved())
+                              .thenCompose(
+                                  wider ->
+                                      wider.equals(narrowing)
+                                          ? CompletableFuture.completedFuture(Optional.of(found))
+                                          : find(start, end, readings, narrower, wider)),
+                      loop);
             });
-  }
-
-  private CompletableFuture<Optional<Found>> widen(
-      Window start,
-      Window end,
-      Map<String, TalliedRead> readings,
-      Narrowing narrowing,
-      Found found) {
-    return auditors
-        .patience()
-        .within(
-            loop,
-            SECOND_ANSWER_LIMIT,
-            narrowing.withReceiptsOf(auditors, found.search.involved(), slots))
-        .thenCompose(
-            wider ->
-                wider.equals(Optional.of(narrowing))
-                    ? CompletableFuture.completedFuture(Optional.of(found))
-                    : find(start, end, readings, wider.orElse(Narrowing.NONE)));
   }
 
   /** Copies whose tallies are equal in every way gave the same answer, so one speaks for all. */
   private CompletableFuture<Map<String, CapturedHistory>> histories(
-      Map<String, TalliedRead> readings, Function<String, Versions> versions) {
+      Map<String, TalliedRead> readings, Narrowing narrowing) {
     Map<PieceTally, CompletableFuture<CapturedHistory>> byTally = new HashMap<>();
     return auditors
         .patience()
@@ -251,7 +243,7 @@ final class WindowExaminer {
               Supplier<CompletableFuture<CapturedHistory>> own =
                   () ->
                       auditors
-                          .captured(reading.pieces(), versions.apply(copy))
+                          .captured(narrowing.pieces(reading), narrowing.versions(reading))
                           .thenApplyAsync(CapturedHistory::new, slowWork);
               return byTally.compute(
                   reading.total(),

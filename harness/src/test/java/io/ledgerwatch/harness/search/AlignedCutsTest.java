@@ -59,8 +59,13 @@ class AlignedCutsTest {
   private static List<Versions> cut(LongUnaryOperator... copies) {
     List<List<Receipts>> receipts = Stream.of(copies).map(AlignedCutsTest::receipts).toList();
     AlignedCuts.Landmarks landmarks =
-        AlignedCuts.coarsest(receipts.stream().map(AlignedCuts.Landmarks::of).toList());
-    return AlignedCuts.at(receipts.stream().map(landmarks::on).toList());
+        AlignedCuts.coarsest(
+            receipts.stream()
+                .map(its -> AlignedCuts.Landmarks.of(its, Versions.ALL, Versions.SLICES - 1))
+                .toList());
+    return AlignedCuts.at(receipts.stream().map(landmarks::on).toList(), copies.length).stream()
+        .map(Versions.ALL::cutAgain)
+        .toList();
   }
 
   private static List<Receipts> receipts(LongUnaryOperator copy) {

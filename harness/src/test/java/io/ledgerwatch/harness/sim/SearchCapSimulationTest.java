@@ -12,7 +12,6 @@ import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -56,11 +55,51 @@ class SearchCapSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a history that is worked out from reads is not cut into slices",
-      failsWith = "no commit is named.*FAIL.*: commit null")
   void andIfTheStoreHasNoHistory() {
     withNoHistory(400);
+  }
+
+  @Test
+  void andIfItHasNeitherHistoryNorCommonPositions() {
+    play(
+        SearchCapSimulationTest::busy,
+        400,
+        () -> new Plant(Bug.TORN_COMMIT, null, 1),
+        Mode.NO_HISTORY,
+        Mode.OWN_POSITIONS);
+  }
+
+  @Test
+  void andIfOneSliceOfTheWindowIsStillTooLarge() {
+    UnaryOperator<RunSpec> busier = drawn -> at(1000, drawn);
+    play(busier, 300, () -> new Plant(Bug.TORN_COMMIT, null, 1));
+    play(busier, 300, () -> new Plant(Bug.TORN_COMMIT, null, 1), Mode.OWN_POSITIONS);
+  }
+
+  @Test
+  void andIfAnotherCopyHasAGapInThatWindow() {
+    for (Set<Mode> modes : List.of(Set.<Mode>of(), Set.of(Mode.OWN_POSITIONS))) {
+      Schedules.requireAllHold(
+          2,
+          Schedules.where(
+              seed ->
+                  new BugSchedule(seed, SearchCapSimulationTest::busy) {
+                    @Override
+                    public void plan() {
+                      troubled = false;
+                      reading = false;
+                      room = new AuditorRoom(ANY, ANY, 400, ANY, ANY, ANY);
+                      underLoad(
+                          2000,
+                          3000,
+                          () -> {
+                            cluster.copy("replica-2").collectAll();
+                            arm(new Plant(Bug.TORN_REPLICATION, "replica-1", 1));
+                          });
+                    }
+                  },
+              drawn -> drawn.modes.equals(modes)));
+    }
   }
 
   @Test
@@ -93,6 +132,7 @@ class SearchCapSimulationTest {
     }
   }
 
+  /** The commits of one position do not fit, and no cut can part them. */
   @Test
   void aSearchThatGivesUpSaysThatTheKindIsUncertain() {
     Schedules.requireAllHold(
@@ -119,7 +159,7 @@ class SearchCapSimulationTest {
                         report);
                   }
                 },
-            drawn -> drawn.modes.equals(Set.of(Mode.NO_HISTORY))));
+            drawn -> drawn.modes.equals(Set.of(Mode.NO_HISTORY, Mode.SHARED_POSITIONS))));
   }
 
   /** A position's commits do not fit, but those of later windows with few transfers do. */
@@ -162,7 +202,11 @@ class SearchCapSimulationTest {
 
   /** At this rate each window has dozens of transfers. */
   private static RunSpec busy(RunSpec drawn) {
-    return Specs.of(new Bank(drawn.bank().seed(), 1000, 1_000_000, 0, 5), 4, 200, 2, 1, 3);
+    return at(200, drawn);
+  }
+
+  private static RunSpec at(long rate, RunSpec drawn) {
+    return Specs.of(new Bank(drawn.bank().seed(), 1000, 1_000_000, 0, 5), 4, rate, 2, 1, 3);
   }
 
   private static void play(long answerBytes, int strikes, Mode... modes) {
