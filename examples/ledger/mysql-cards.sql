@@ -37,7 +37,7 @@ END //
 
 CREATE FUNCTION move(source char(36), target char(36), amount bigint)
 RETURNS boolean MODIFIES SQL DATA
-RETURN post(json_array(source, target), json_array(-amount, amount)) //
+RETURN post(concat('["', source, '","', target, '"]'), concat('[', -amount, ',', amount, ']')) //
 
 CREATE FUNCTION pay(request varchar(64), accounts json, amounts json)
 RETURNS boolean MODIFIES SQL DATA
