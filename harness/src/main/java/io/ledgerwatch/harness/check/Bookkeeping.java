@@ -82,8 +82,13 @@ final class Bookkeeping {
     this.slots = slots;
   }
 
-  /** Takes the settlements that one log group lists, by stream, in place of the earlier ones. */
-  void seekFences(Map<Long, Set<Long>> fences) {
+  /**
+   * Takes the settlements that one log group lists, by stream, in place of the earlier ones.
+   *
+   * @param sent any heartbeat after so many was sent after all of their fences. An outage at top
+   *     speed leaves a hundred thousand, which cannot each wait for a new heartbeat in their turn
+   */
+  void seekFences(Map<Long, Set<Long>> fences, int sent) {
     Map<Write, Sought> now = new LinkedHashMap<>();
     long verified = fences.isEmpty() ? 0 : windows.position(windows.verified());
     fences.forEach(
@@ -93,6 +98,7 @@ final class Bookkeeping {
                     seek(
                         now,
                         new Write(Streams.slotKey(stream, sequence, slots), sequence),
+                        sent,
                         verified)));
     writes = now;
     look();
@@ -120,7 +126,13 @@ final class Bookkeeping {
       Map<Write, Sought> now = new LinkedHashMap<>();
       latest
           .byKey()
-          .forEach((key, marker) -> seek(now, new Write(key, marker.count()), marker.after()));
+          .forEach(
+              (key, marker) ->
+                  seek(
+                      now,
+                      new Write(key, marker.count()),
+                      heartbeatsSent.getAsInt(),
+                      marker.after()));
       writes = now;
     }
     look();
@@ -135,12 +147,9 @@ final class Bookkeeping {
         .orElse(Long.MAX_VALUE);
   }
 
-  private void seek(Map<Write, Sought> now, Write write, long after) {
+  private void seek(Map<Write, Sought> now, Write write, int sent, long after) {
     Sought known = writes.get(write);
-    Sought sought =
-        known != null
-            ? known
-            : new Sought(heartbeatsSent.getAsInt(), windows.last().ordinal() - 1, after);
+    Sought sought = known != null ? known : new Sought(sent, windows.last().ordinal() - 1, after);
     now.put(write, sought);
   }
 

@@ -77,6 +77,15 @@ final class CellAudit {
     Post(String deputy) {
       this.deputy = deputy;
     }
+
+    /** How many heartbeats had been sent by a time when the leader had heard of this poll. */
+    int sentWhenHeard(int poll) {
+      return pollsHeard.entrySet().stream()
+          .filter(heard -> heard.getValue() >= poll)
+          .findFirst()
+          .orElseThrow()
+          .getKey();
+    }
   }
 
   private final int cell;
@@ -361,7 +370,7 @@ final class CellAudit {
     saved.putAll(report.saved());
     report.settled().forEach(one -> settledAt.put(one.id(), one.position()));
     current.settled = Math.max(current.settled, order.settled() + report.settled().size());
-    fences.seekFences(report.fences());
+    fences.seekFences(report.fences().byStream(), current.sentWhenHeard(report.fences().poll()));
     DeputyCalls.WholePoll whole = report.whole();
     if (whole != null) {
       polledWhole = Objects.requireNonNull(current.orders.get(whole.order()));

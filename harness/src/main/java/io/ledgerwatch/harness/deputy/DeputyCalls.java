@@ -71,6 +71,9 @@ public final class DeputyCalls {
    */
   public record WholePoll(int order, Map<Long, Long> ends) {}
 
+  /** Settlements by stream, all of which the log had told by one poll. */
+  public record Fences(Map<Long, Set<Long>> byStream, int poll) {}
+
   /** A stretch whose receipts could not be had from one copy. */
   public record Failure(long after, String copy, ReceiptSource.Lack lack) {}
 
@@ -79,7 +82,7 @@ public final class DeputyCalls {
    *
    * @param serial higher in each later report
    * @param polls how many of the log's answers it has taken
-   * @param fences by stream, the first settlements whose fences the leader has yet to find
+   * @param fences the oldest settlements whose fences the leader has yet to find
    * @param saved the states at windows beyond the order's {@code joined}
    * @param settled those beyond the order's {@code settled}
    */
@@ -92,7 +95,7 @@ public final class DeputyCalls {
       Map<Long, Long> decided,
       List<TransferId> overdue,
       Map<Long, List<Join.Shown>> suspects,
-      Map<Long, Set<Long>> fences,
+      Fences fences,
       Map<Long, Join.State> saved,
       List<Join.Shown> settled,
       @Nullable Failure failure) {}

@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.ReceiptSource;
 import io.ledgerwatch.harness.deputy.DeputyCalls.Failure;
+import io.ledgerwatch.harness.deputy.DeputyCalls.Fences;
 import io.ledgerwatch.harness.deputy.DeputyCalls.Order;
 import io.ledgerwatch.harness.deputy.DeputyCalls.Report;
 import io.ledgerwatch.harness.deputy.DeputyCalls.Stretch;
@@ -14,6 +15,7 @@ import io.ledgerwatch.harness.deputy.DeputyCalls.WholePoll;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,13 +37,16 @@ final class GroupJoin {
   private static final Duration REPORT_WAIT = Duration.ofMillis(400);
 
   /** A third of a fast fleet's workers leave tens of thousands, which the leader takes in turns. */
-  static final int FENCES_IN_A_REPORT = 2048;
+  static final int FENCES_IN_A_REPORT = 4096;
 
   /** The latest try at one stretch's receipts. */
   private record Fetch(@Nullable String copy, List<ReceiptSource> sources, long at) {}
 
   /** Receipts that have come, and wait for those before them. */
   private record Fetched(Stretch stretch, List<Receipts> receipts) {}
+
+  /** The first poll that told of a settlement, and whether the leader has found its fence. */
+  private record Fence(TransferId id, int poll, boolean found) {}
 
   final long id;
   private final Join join;
@@ -54,8 +59,8 @@ final class GroupJoin {
   private final Function<Stretch, CompletableFuture<List<Receipts>>> receipts;
   private final NavigableMap<Long, Join.State> saved = new TreeMap<>();
 
-  /** By stream, the settlements that are not firm yet, and whether the leader has found each. */
-  private final Map<Long, Map<Long, Boolean>> fences = new TreeMap<>();
+  /** By stream, the settlements that are not firm yet. */
+  private final Map<Long, Map<Long, Fence>> fences = new TreeMap<>();
 
   /** Both by the window that their stretch comes after. */
   private final NavigableMap<Long, Fetch> fetches = new TreeMap<>();
@@ -131,24 +136,27 @@ final class GroupJoin {
   }
 
   private void found(long stream, Set<Long> sequences) {
-    Map<Long, Boolean> listed = fences.get(stream);
+    Map<Long, Fence> listed = fences.get(stream);
     if (listed != null) {
-      sequences.forEach(sequence -> listed.replace(sequence, true));
+      sequences.forEach(
+          sequence ->
+              listed.computeIfPresent(sequence, (same, one) -> new Fence(one.id, one.poll, true)));
     }
   }
 
-  private Map<Long, Set<Long>> sought() {
-    Map<Long, Set<Long>> sought = new TreeMap<>();
-    fences.entrySet().stream()
-        .flatMap(
-            stream ->
-                stream.getValue().entrySet().stream()
-                    .filter(fence -> !fence.getValue())
-                    .map(fence -> new TransferId(stream.getKey(), fence.getKey())))
-        .limit(FENCES_IN_A_REPORT)
-        .forEach(
-            id -> sought.computeIfAbsent(id.stream(), none -> new TreeSet<>()).add(id.sequence()));
-    return sought;
+  private Fences sought() {
+    List<Fence> oldest =
+        fences.values().stream()
+            .flatMap(stream -> stream.values().stream())
+            .filter(fence -> !fence.found)
+            .sorted(Comparator.comparingInt(Fence::poll))
+            .limit(FENCES_IN_A_REPORT)
+            .toList();
+    Map<Long, Set<Long>> byStream = new TreeMap<>();
+    for (Fence fence : oldest) {
+      byStream.computeIfAbsent(fence.id.stream(), none -> new TreeSet<>()).add(fence.id.sequence());
+    }
+    return new Fences(byStream, oldest.stream().mapToInt(Fence::poll).max().orElse(polls));
   }
 
   private CompletableFuture<Void> poll(Order order) {
@@ -170,6 +178,7 @@ final class GroupJoin {
 
   /** A settlement is firm only once its fence has been found. */
   private void take(IntentLogReader.Page page, Order order) {
+    polls++;
     // A page that is not whole may lack streams, whose fences need not be looked for again.
     if (page.whole()) {
       fences
@@ -179,26 +188,28 @@ final class GroupJoin {
     List<IntentLogReader.Outcomes> held = new ArrayList<>();
     Map<Long, Long> ends = new TreeMap<>();
     for (IntentLogReader.Outcomes part : page.streams()) {
-      Map<Long, Boolean> found = fences.getOrDefault(part.stream(), Map.of());
-      Map<Long, Boolean> settled = new LinkedHashMap<>();
+      Map<Long, Fence> known = fences.getOrDefault(part.stream(), Map.of());
+      Map<Long, Fence> settled = new LinkedHashMap<>();
       for (int i = 0; i < part.states().length; i++) {
         if (keepsReceipts
             ? part.states()[i] == IntentLogReader.Outcomes.FENCED
             : IntentLogReader.Outcomes.isSettled(part.states()[i])) {
-          settled.put(part.first() + i, found.getOrDefault(part.first() + i, false));
+          TransferId id = new TransferId(part.stream(), part.first() + i);
+          settled.put(
+              id.sequence(), known.getOrDefault(id.sequence(), new Fence(id, polls, false)));
         }
       }
       fences.compute(part.stream(), (stream, before) -> settled.isEmpty() ? null : settled);
       held.add(
           part.firmBelow(
               settled.entrySet().stream()
-                  .filter(one -> !one.getValue())
+                  .filter(one -> !one.getValue().found)
                   .map(Map.Entry::getKey)
                   .findFirst()
                   .orElse(Long.MAX_VALUE)));
       ends.put(part.stream(), part.first() + part.states().length);
     }
-    join.take(new IntentLogReader.Page(page.whole(), held), order.window(), ++polls);
+    join.take(new IntentLogReader.Page(page.whole(), held), order.window(), polls);
     whole = page.whole() ? new WholePoll(order.number(), ends) : whole;
   }
 

@@ -174,9 +174,17 @@ class BookkeepingTest {
   }
 
   @Test
+  void aFenceThatWasKnownBeforeTheLastHeartbeatWaitsForNoFurtherOne() {
+    Map<Long, Set<Long>> fences = Map.of(Streams.id(0, 1), Set.of(3L));
+    latest = Receipt.fence(3, null).text();
+    poll(1, () -> bookkeeping.seekFences(fences, 4));
+    assertThat(bookkeeping.foundFences()).isEqualTo(fences);
+  }
+
+  @Test
   void aFenceIsFoundOnlyInItsOwnTurn() {
     long stream = Streams.id(0, 1);
-    Runnable seek = () -> bookkeeping.seekFences(Map.of(stream, Set.of(3L)));
+    Runnable seek = () -> bookkeeping.seekFences(Map.of(stream, Set.of(3L)), 5);
     latest = new Receipt(3, 0, 1, 2).text();
     poll(1, seek);
     last = window(6);

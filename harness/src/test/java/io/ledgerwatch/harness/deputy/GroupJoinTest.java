@@ -69,7 +69,7 @@ class GroupJoinTest {
     state = Outcomes.FENCED;
     Report waiting = obey(1, Map.of(), stretch(1, 0));
     assertThat(waiting.cleared()).isZero();
-    assertThat(obey(2, waiting.fences()).cleared()).isEqualTo(1);
+    assertThat(obey(2, waiting.fences().byStream()).cleared()).isEqualTo(1);
   }
 
   @Test
@@ -81,13 +81,26 @@ class GroupJoinTest {
     Map<Long, Set<Long>> found = Map.of();
 
     for (int order = 1; order <= 20; order++) {
-      found = obey(order, found).fences();
+      found = obey(order, found).fences().byStream();
       assertThat(found.getOrDefault(STREAM, Set.of()).size())
           .isLessThanOrEqualTo(GroupJoin.FENCES_IN_A_REPORT);
       found.values().forEach(reported::addAll);
     }
 
     assertThat(reported).hasSize(transfers).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void fencesThatWaitedForTheirTurnAreDatedByThePollThatFirstToldOfThem() {
+    state = Outcomes.FENCED;
+    transfers = 2 * GroupJoin.FENCES_IN_A_REPORT;
+    DeputyCalls.Fences first = obey(1, Map.of()).fences();
+    transfers++;
+    DeputyCalls.Fences second = obey(2, first.byStream()).fences();
+    DeputyCalls.Fences third = obey(3, second.byStream()).fences();
+
+    assertThat(List.of(first.poll(), second.poll(), third.poll())).containsExactly(1, 1, 2);
+    assertThat(third.byStream()).isEqualTo(Map.of(STREAM, Set.of(transfers - 1L)));
   }
 
   @Test
