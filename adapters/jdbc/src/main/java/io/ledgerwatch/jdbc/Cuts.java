@@ -115,11 +115,11 @@ public record Cuts(String table) {
         throw new IllegalArgumentException("it has " + lines.length + " lines");
       }
       for (long position = after + 1; position <= through; position++) {
-        for (RowImages row : RowImages.decode(lines[(int) (position - cut.previousId - 1)])) {
-          if (range.contains(row.key())) {
-            into.add(position, row.key(), row.before(), row.after());
-          }
-        }
+        long at = position;
+        RowImages.decode(
+            lines[(int) (at - cut.previousId - 1)],
+            range::contains,
+            row -> into.add(at, row.key(), row.before(), row.after()));
       }
     } catch (IllegalArgumentException e) {
       throw new StoreException(

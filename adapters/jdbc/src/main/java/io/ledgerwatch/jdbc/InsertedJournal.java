@@ -1,12 +1,15 @@
 package io.ledgerwatch.jdbc;
 
+import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 
 /** A journal in which each transaction inserts one row of its own. That takes no trigger. */
 final class InsertedJournal implements Journal {
@@ -67,11 +70,26 @@ final class InsertedJournal implements Journal {
   }
 
   @Override
-  public List<RowImages> changes(Connection connection, LongPredicate keys) throws SQLException {
-    return bodies(connection).stream()
-        .flatMap(body -> RowImages.decode(body).stream())
-        .filter(row -> keys.test(row.key()))
-        .toList();
+  public List<RowImages> changes(Connection connection, KeyRange range) throws SQLException {
+    return changes(connection, range::contains, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public List<RowImages> changes(Connection connection, long[] keys, int most) throws SQLException {
+    return changes(
+        connection, Arrays.stream(keys).boxed().collect(Collectors.toSet())::contains, most);
+  }
+
+  private List<RowImages> changes(Connection connection, LongPredicate keys, int most)
+      throws SQLException {
+    List<RowImages> changes = new ArrayList<>();
+    Sql.each(
+        connection,
+        row ->
+            RowImages.decode(
+                row.getString(1), key -> changes.size() < most && keys.test(key), changes::add),
+        "SELECT body FROM " + name() + " ORDER BY id");
+    return changes;
   }
 
   List<String> bodies(Connection connection) throws SQLException {

@@ -1,9 +1,9 @@
 package io.ledgerwatch.jdbc;
 
+import io.ledgerwatch.api.KeyRange;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.function.LongPredicate;
 
 /**
  * The table that lists the commits which have no position yet. A commit is listed in its own
@@ -27,6 +27,12 @@ public interface Journal {
    */
   List<String> take(Connection connection) throws SQLException;
 
-  /** What the visible commits have done to some rows, in the order of their ids. */
-  List<RowImages> changes(Connection connection, LongPredicate keys) throws SQLException;
+  /** What the visible commits have done to a range of rows, in the order of their ids. */
+  List<RowImages> changes(Connection connection, KeyRange range) throws SQLException;
+
+  /**
+   * The same for some rows, but it stops at {@code most} changes. Every worker node asks this of
+   * each reader many times a second, so it must not fetch the whole journal into memory.
+   */
+  List<RowImages> changes(Connection connection, long[] keys, int most) throws SQLException;
 }

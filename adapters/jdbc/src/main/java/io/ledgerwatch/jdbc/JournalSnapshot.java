@@ -4,16 +4,16 @@ import io.ledgerwatch.api.ForwardingSnapshot;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots;
+import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.SqlSnapshot;
-import java.util.Arrays;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * would hide the commits of a second writer, which no heartbeat ever cuts.
  */
 final class JournalSnapshot extends ForwardingSnapshot {
+  /** A read of single rows holds no more changes than this, however late the heartbeats are. */
+  private static final int MOST_CHANGES = 50_000;
+
   private final SqlSnapshot raw;
   private final Journal journal;
 
@@ -40,14 +43,14 @@ final class JournalSnapshot extends ForwardingSnapshot {
 
   @Override
   public CompletableFuture<Rows> read(long[] keys) {
-    Set<Long> wanted = Arrays.stream(keys).boxed().collect(Collectors.toSet());
-    return uncut(wanted::contains).thenCompose(uncut -> raw.read(keys).thenApply(uncut::undoEach));
+    return uncut(connection -> changesOf(connection, keys))
+        .thenCompose(uncut -> raw.read(keys).thenApply(uncut::undoEach));
   }
 
   /** A row that an undone commit deleted is put back in its place among the others. */
   @Override
   public CompletableFuture<Void> scan(KeyRange range, Consumer<Rows> pages) {
-    return uncut(range::contains)
+    return uncut(connection -> journal.changes(connection, range))
         .thenCompose(
             uncut ->
                 raw.scan(range, page -> pages.accept(uncut.undoPage(page)))
@@ -61,8 +64,18 @@ final class JournalSnapshot extends ForwardingSnapshot {
   }
 
   /** It is read for each call, since a check may have moved the snapshot on. */
-  private CompletableFuture<Uncut> uncut(LongPredicate keys) {
-    return raw.ask(connection -> new Uncut(RowImages.net(journal.changes(connection, keys))));
+  private CompletableFuture<Uncut> uncut(Connections.Work<List<RowImages>> changes) {
+    return raw.ask(connection -> new Uncut(RowImages.net(changes.on(connection))));
+  }
+
+  private List<RowImages> changesOf(Connection connection, long[] keys) throws SQLException {
+    List<RowImages> changes = journal.changes(connection, keys, MOST_CHANGES);
+    if (changes.size() == MOST_CHANGES) {
+      throw new StoreException(
+          StoreException.Kind.UNAVAILABLE,
+          "too many commits are waiting for a heartbeat to give them a position");
+    }
+    return changes;
   }
 
   /** The net changes that are still to be undone. */

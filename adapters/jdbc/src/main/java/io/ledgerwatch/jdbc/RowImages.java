@@ -11,8 +11,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,34 +29,54 @@ public record RowImages(long key, byte @Nullable [] before, byte @Nullable [] af
 
   /** A transaction's rows as one line of ASCII: {@code key,before,after;key,before,after}. */
   public static String encode(List<RowImages> rows) {
-    return rows.isEmpty()
-        ? NO_ROWS
-        : rows.stream()
-            .map(row -> row.key + "," + escaped(row.before) + "," + escaped(row.after))
-            .collect(Collectors.joining(";"));
+    StringBuilder line = new StringBuilder(rows.isEmpty() ? NO_ROWS : "");
+    for (RowImages row : rows) {
+      line.append(line.isEmpty() ? "" : ";").append(row.key);
+      line.append(',').append(escaped(row.before)).append(',').append(escaped(row.after));
+    }
+    return line.toString();
   }
 
   /**
-   * Throws an {@link IllegalArgumentException} for a line that {@link #encode} cannot have made.
+   * Hands on the rows of a line that have a wanted key. Throws an {@link IllegalArgumentException}
+   * for a line that {@link #encode} cannot have made.
    */
-  static List<RowImages> decode(String line) {
-    List<RowImages> rows = new ArrayList<>();
-    for (String row : line.equals(NO_ROWS) ? new String[0] : line.split(";", -1)) {
-      String[] fields = row.split(",", -1);
-      if (fields.length != 3) {
-        throw new IllegalArgumentException("a row has " + fields.length + " fields");
+  static void decode(String line, LongPredicate wanted, Consumer<RowImages> rows) {
+    for (int from = 0, to; from <= line.length() && !line.equals(NO_ROWS); from = to + 1) {
+      to = next(line, ';', from);
+      int first = next(line, ',', from);
+      int second = next(line, ',', first + 1);
+      if (second >= to || next(line, ',', second + 1) < to) {
+        throw new IllegalArgumentException("a row does not have three fields");
       }
-      rows.add(
-          new RowImages(Long.parseLong(fields[0]), unescaped(fields[1]), unescaped(fields[2])));
+      long key = Long.parseLong(line, from, first, 10);
+      if (wanted.test(key)) {
+        rows.accept(
+            new RowImages(
+                key,
+                unescaped(line.substring(first + 1, second)),
+                unescaped(line.substring(second + 1, to))));
+      }
     }
-    return rows;
+  }
+
+  private static int next(String line, char separator, int from) {
+    int at = line.indexOf(separator, from);
+    return at < 0 ? line.length() : at;
   }
 
   /** One change for each row, in key order. */
   public static List<RowImages> net(List<RowImages> changes) {
-    Map<Long, List<RowImages>> byKey = new TreeMap<>();
-    changes.forEach(row -> byKey.computeIfAbsent(row.key, any -> new ArrayList<>()).add(row));
-    return byKey.values().stream().map(RowImages::ends).toList();
+    List<RowImages> sorted = new ArrayList<>(changes);
+    sorted.sort(Comparator.comparingLong(RowImages::key));
+    List<RowImages> net = new ArrayList<>();
+    for (int from = 0, to = 0; from < sorted.size(); from = to) {
+      while (to < sorted.size() && sorted.get(to).key == sorted.get(from).key) {
+        to++;
+      }
+      net.add(ends(sorted.subList(from, to)));
+    }
+    return net;
   }
 
   /**
@@ -112,11 +132,25 @@ public record RowImages(long key, byte @Nullable [] before, byte @Nullable [] af
     return Long.toString(balance).getBytes(ISO_8859_1);
   }
 
+  /** A balance or a receipt has only digits and spaces, and is spared the general encoder. */
   private static String escaped(byte @Nullable [] value) {
-    return value == null ? ABSENT : URLEncoder.encode(new String(value, ISO_8859_1), ISO_8859_1);
+    if (value == null) {
+      return ABSENT;
+    }
+    String text = new String(value, ISO_8859_1);
+    for (byte each : value) {
+      if (each != ' ' && (each < '0' || each > '9')) {
+        return URLEncoder.encode(text, ISO_8859_1);
+      }
+    }
+    return text.replace(' ', '+');
   }
 
   private static byte @Nullable [] unescaped(String text) {
-    return text.equals(ABSENT) ? null : URLDecoder.decode(text, ISO_8859_1).getBytes(ISO_8859_1);
+    if (text.equals(ABSENT)) {
+      return null;
+    }
+    return (text.indexOf('%') < 0 ? text.replace('+', ' ') : URLDecoder.decode(text, ISO_8859_1))
+        .getBytes(ISO_8859_1);
   }
 }

@@ -105,6 +105,21 @@ abstract class JournalOnServers {
   }
 
   @Test
+  void aReadOfAReplicaHoldsOnlyItsOwnRowsChangesAndFailsIfEvenThoseAreTooMany() throws Exception {
+    open(Style.CONDITIONAL);
+    commit("0:100:90");
+    servers.sql(
+        PRIMARY,
+        "INSERT INTO ledgerwatch.journal (body) VALUES (concat(repeat('1,100,100;', 50000), '1,100,100'))");
+    awaitOnReplica("SELECT 1 FROM ledgerwatch.journal WHERE body LIKE '1,%'");
+    try (Snapshots.Snapshot snapshot = snapshot("replica-1")) {
+      assertThat(text(snapshot.read(new long[] {0}).join().values(), 0)).isEqualTo("100");
+      assertThatThrownBy(snapshot.read(new long[] {1})::join)
+          .hasMessageContaining("too many commits");
+    }
+  }
+
+  @Test
   void aWritersSnapshotShowsCommitsThatNoHeartbeatHasCutSoThatASecondWriterIsSeen() {
     open(Style.CONDITIONAL);
     commit("0:100:90");

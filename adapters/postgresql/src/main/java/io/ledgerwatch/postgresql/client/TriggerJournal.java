@@ -1,5 +1,6 @@
 package io.ledgerwatch.postgresql.client;
 
+import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.jdbc.Access;
@@ -50,6 +51,9 @@ public record TriggerJournal(SchemaNames layout, boolean hasGate) implements Jou
   private static final String LISTER =
       """
       BEGIN
+        IF current_setting('ledgerwatch.filling', true) = 'on' THEN
+          RETURN NULL;
+        END IF;
         IF OLD.%3$s = NEW.%3$s THEN
           INSERT INTO %1$s (kind, row_id, before, after)
             VALUES (%2$d, NEW.%3$s, coalesce(OLD.%4$s::text, 'NULL'), coalesce(NEW.%4$s::text, 'NULL'));
@@ -64,10 +68,15 @@ public record TriggerJournal(SchemaNames layout, boolean hasGate) implements Jou
         RETURN NULL;
       END""";
 
+  /**
+   * A condition spares the fill a call for each row. But it is parsed for each statement, so
+   * updates have none.
+   */
   private static final String TRIGGER =
       """
       CREATE FUNCTION %1$s() RETURNS trigger LANGUAGE plpgsql AS %2$s;
-      CREATE TRIGGER ledgerwatch_journal AFTER INSERT OR UPDATE OR DELETE ON %3$s FOR EACH ROW
+      CREATE TRIGGER ledgerwatch_journal AFTER UPDATE OR DELETE ON %3$s FOR EACH ROW EXECUTE FUNCTION %1$s();
+      CREATE TRIGGER ledgerwatch_journal_insert AFTER INSERT ON %3$s FOR EACH ROW
         WHEN (current_setting('ledgerwatch.filling', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION %1$s()""";
 
   /** It is passed only as a transaction commits, so whoever holds it waits for no row or client. */
@@ -79,6 +88,9 @@ public record TriggerJournal(SchemaNames layout, boolean hasGate) implements Jou
       FOR EACH ROW EXECUTE FUNCTION %1$s()""";
 
   private static final String COLUMNS = "id, xid, kind, row_id, before, after";
+
+  /** The key of a journal row, unless its id is one that no key can hold. */
+  private static final String KEY = "(kind::bigint << 56 | row_id)";
 
   private record Entry(long id, long xid, RowImages images) {}
 
@@ -189,15 +201,33 @@ public record TriggerJournal(SchemaNames layout, boolean hasGate) implements Jou
   }
 
   @Override
-  public List<RowImages> changes(Connection connection, LongPredicate keys) throws SQLException {
-    return entries(connection, "SELECT " + COLUMNS + " FROM " + journal()).stream()
+  public List<RowImages> changes(Connection connection, KeyRange range) throws SQLException {
+    String condition = "%s BETWEEN ? AND ?".formatted(KEY);
+    return changes(
+        connection, condition, range::contains, Integer.MAX_VALUE, range.from(), range.to() - 1);
+  }
+
+  @Override
+  public List<RowImages> changes(Connection connection, long[] keys, int most) throws SQLException {
+    String condition = "%s IN (SELECT unnest(?::bigint[]))".formatted(KEY);
+    return changes(connection, condition, key -> true, most, (Object) keys);
+  }
+
+  private List<RowImages> changes(
+      Connection connection, String condition, LongPredicate keys, int most, Object... parameters)
+      throws SQLException {
+    String select =
+        "SELECT %s FROM %s WHERE %s OR row_id NOT BETWEEN 0 AND %d LIMIT %d"
+            .formatted(COLUMNS, journal(), condition, Keys.FIRST_STRAY - 1, most);
+    return entries(connection, select, parameters).stream()
         .map(Entry::images)
         .filter(row -> keys.test(row.key()))
         .toList();
   }
 
-  private static List<Entry> entries(Connection connection, String statement) throws SQLException {
-    List<Entry> entries = Sql.list(connection, TriggerJournal::entry, statement);
+  private static List<Entry> entries(Connection connection, String statement, Object... parameters)
+      throws SQLException {
+    List<Entry> entries = Sql.list(connection, TriggerJournal::entry, statement, parameters);
     entries.sort(Comparator.comparingLong(Entry::id));
     return entries;
   }

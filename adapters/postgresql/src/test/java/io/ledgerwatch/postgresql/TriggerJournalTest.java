@@ -1,0 +1,44 @@
+package io.ledgerwatch.postgresql;
+
+import static io.ledgerwatch.postgresql.TestCluster.ADAPTER;
+import static io.ledgerwatch.postgresql.TestCluster.NEEDS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.Snapshots;
+import io.ledgerwatch.api.StoreSettings;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class TriggerJournalTest extends OnASharedServer {
+  private static final int ACCOUNTS = 60_000;
+
+  /** Each read used to fetch the whole journal, and late heartbeats then filled a worker's heap. */
+  @Test
+  void aReadOfAStandbyFetchesOnlyItsOwnRowsChangesAndFailsIfEvenThoseAreTooMany()
+      throws SQLException {
+    StoreSettings settings = server.settings("late/").withOptions(Map.of("journal", "true"));
+    long marker = Keys.of(Keys.MARKERS, 1);
+    ADAPTER.claim(settings, NEEDS);
+    try (Bank bank = new Bank(ADAPTER.open(settings))) {
+      bank.store().fill(new KeyRange(0, ACCOUNTS), "100".getBytes(UTF_8)).join();
+      server.execute("UPDATE late.account SET balance = 7");
+      bank.store().fill(KeyRange.single(marker), "1".getBytes(UTF_8)).join();
+      Bank.soon().until(() -> bank.now("replica-1", marker) != null);
+
+      assertThat(bank.now("replica-1", 5)).isEqualTo("100");
+      try (Snapshots.Snapshot snapshot =
+          bank.store().snapshots().orElseThrow().open("replica-1").join()) {
+        assertThatThrownBy(snapshot.read(LongStream.range(0, ACCOUNTS).toArray())::join)
+            .hasMessageContaining("too many commits");
+      }
+    } finally {
+      ADAPTER.release(settings);
+    }
+  }
+}
