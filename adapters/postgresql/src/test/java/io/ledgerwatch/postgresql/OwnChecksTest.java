@@ -309,7 +309,8 @@ class OwnChecksTest extends OnASharedServer {
         "select from account where row_security_active('account')",
         "select from pg_class where pg_table_is_visible(oid)",
         "select query_to_xml('select us' || 'er', true, true, '')",
-        "select from pg_stats"
+        "select from pg_stats",
+        "select pg_my_temp_schema()"
       })
   void aCheckIsRefusedWhereverItsParsedFormCouldAskForTheRole(String text) throws Exception {
     server.execute(
@@ -330,6 +331,33 @@ class OwnChecksTest extends OnASharedServer {
   }
 
   /** From release 18 the function gives null to a role that may not read the sequence. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE VIEW changing AS SELECT 1 AS n WHERE current_user = 'postgres'",
+        "DROP VIEW changing; CREATE VIEW changing AS SELECT 1 AS n WHERE current_user = 'postgres'; GRANT SELECT ON changing TO PUBLIC",
+        "CREATE OR REPLACE FUNCTION shown() RETURNS bool LANGUAGE plpgsql AS $$BEGIN RETURN current_user = 'postgres'; END$$",
+        "DROP FUNCTION shown; CREATE FUNCTION shown(unused int = 0) RETURNS bool RETURN current_user = 'postgres'"
+      })
+  void aCheckGivesNoAnswerOnceAMigrationHasMadeItsRowsDependOnTheRole(String migration)
+      throws Exception {
+    server.execute(
+        """
+        DROP VIEW IF EXISTS changing; DROP FUNCTION IF EXISTS shown;
+        CREATE VIEW changing AS SELECT 1 AS n; GRANT SELECT ON changing TO PUBLIC;
+        CREATE FUNCTION shown() RETURNS bool RETURN true""");
+    String check = "select n from changing where shown()";
+    ADAPTER.prepareCheck(settings, query(check));
+    ADAPTER.prepareCheck(settings, query("select 'a later check'"));
+    server.execute("CREATE OR REPLACE VIEW changing AS SELECT 2 AS n");
+    assertThat(rowsOfPrepared("primary", check).rows()).containsExactly(List.of("2"));
+
+    server.execute(migration);
+
+    assertThatThrownBy(() -> rowsOfPrepared("primary", check))
+        .hasMessageContaining("depend on who reads them");
+  }
+
   @Test
   void aCheckThatAsksForASequencesLastValueIsRefused() throws Exception {
     server.execute("CREATE SEQUENCE counted; GRANT SELECT ON counted TO PUBLIC");

@@ -97,7 +97,17 @@ record CheckFunction(SchemaNames layout) {
         mostRows);
   }
 
-  private String name() {
+  /** What {@link RoleDependence} has noted of the checks that were prepared, as a JSON object. */
+  String notes(Connection connection) throws SQLException {
+    return Sql.text(connection, "SELECT obj_description(to_regproc(?), 'pg_proc')", name())
+        .orElse("{}");
+  }
+
+  void note(Connection connection, String notes) throws SQLException {
+    execute(connection, "COMMENT ON FUNCTION " + name() + " IS " + SchemaNames.literal(notes));
+  }
+
+  String name() {
     return SchemaNames.quote(layout.schema()) + ".ledgerwatch_check";
   }
 }

@@ -61,12 +61,15 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
     }
     new PostgresSchema(layout).begin(connection);
     try {
+      String notes = function().notes(connection);
       function().make(connection);
       Sql.execute(connection, "SAVEPOINT untried; SET LOCAL transaction_read_only = on");
       tryOut(connection, query.text());
       Sql.execute(connection, "ROLLBACK TO untried");
-      new RoleDependence(layout).requireNone(connection, query.text());
-      Sql.execute(connection, "ROLLBACK TO untried; COMMIT");
+      notes = new RoleDependence(layout).requireNone(connection, query.text(), notes);
+      Sql.execute(connection, "ROLLBACK TO untried");
+      function().note(connection, notes);
+      Sql.execute(connection, "COMMIT");
     } catch (SQLException e) {
       if (PostgresSetup.DENIED.equals(e.getSQLState())) {
         throw new IllegalArgumentException(
@@ -107,14 +110,15 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
     Sql.execute(snapshot, "SAVEPOINT unchecked");
     set(snapshot, query.limit());
     // The run's own sum is also asked of followers, where the run makes no function.
-    CheckRows rows =
-        query.text().equals(SqlTotals.query(layout))
-            ? ownSum(snapshot, query)
-            : rowsOrCorruption(snapshot, query);
+    boolean isOwnSum = query.text().equals(SqlTotals.query(layout));
+    CheckRows rows = isOwnSum ? ownSum(snapshot, query) : rowsOrCorruption(snapshot, query);
     Optional<String> replaced = Sql.text(snapshot, REPLACED);
     if (replaced.isPresent()) {
       throw new SQLException(
           replaced.get() + " was rewritten or replaced after the snapshot was taken");
+    }
+    if (!isOwnSum) {
+      new RoleDependence(layout).requireStillNone(snapshot, query.text());
     }
     Sql.execute(snapshot, "ROLLBACK TO unchecked");
     return rows;
