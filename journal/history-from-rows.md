@@ -40,6 +40,10 @@ At first PostgreSQL used the general writer too, with about seven round trips fo
 
 The rate has not been measured beside the WAL's, nor the tables' size in a long run.
 
+## A worker node that ran out of memory
+
+With batches at top speed, a worker node crashed. Each worker node reads its own receipts on every standby ten times a second, and each such read fetched the whole journal in order to undo what has no position. The later a heartbeat was, the more each read held, and the later the next heartbeat became. Now the server picks the wanted rows, and a read that would still hold 50,000 changes fails like a read of a busy copy. The same plan then passed with 36,469 verified a second, in one run of 21 s on 32 cores.
+
 ## Two false alarms that only runs showed
 
 | what happened | cause | options |

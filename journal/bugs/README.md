@@ -156,6 +156,7 @@ Since 0.4.0, by harm alone:
 - [A snapshot predated a table that was swapped in](mysql-snapshot-before-a-swap.md)
 - [The owed total accused a refilled member, and excused a damaged one](own-total-of-a-restarted-member.md)
 - [A check failed while its table was rewritten](postgresql-check-during-rewrite.md)
+- [A standby of PostgreSQL 12.3 gave no row for an account](postgresql-standby-savepoint.md)
 - [A trigger that was added in mid-run made an outage](postgresql-later-trigger-fails-transfers.md)
 - [The adapter's own waits were reported as outages](postgresql-outages-of-our-own.md)
 - [Commits behind a pooler lengthened an outage](postgresql-pooled-commits-hang.md)

@@ -15,6 +15,8 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -210,7 +212,9 @@ class OwnChecksTest extends OnASharedServer {
     ADAPTER.prepareCheck(settings, query("select quietly()"));
     function("quietly", body);
 
-    assertThat(rowsOfPrepared("primary", "select quietly()").rows()).hasSize(1);
+    // A try is judged after it has run, so the function has had its chance.
+    assertThatThrownBy(() -> rowsOfPrepared("primary", "select quietly()"))
+        .hasMessageContaining("since the run began");
     assertThatThrownBy(() -> rows("primary", "select quietly()"))
         .hasMessageContaining("through the function public.quietly");
     assertThat(server.column(SLOTS.replace("theirs", "quiet"))).as("the slots").isEmpty();
@@ -356,6 +360,20 @@ class OwnChecksTest extends OnASharedServer {
 
     assertThatThrownBy(() -> rowsOfPrepared("primary", check))
         .hasMessageContaining("depend on who reads them");
+  }
+
+  /** The server exports no snapshot from inside one. */
+  @Test
+  void aSnapshotsRowsAreReadOutsideAnySavepointEvenAfterACheck() {
+    ADAPTER.prepareCheck(settings, query("select 1"));
+    try (Snapshot snapshot = snapshot("primary")) {
+      snapshot.check(query("select 1")).join();
+      assertThat(
+              ((SqlSnapshot) snapshot)
+                  .ask(on -> Sql.text(on, "SELECT pg_export_snapshot()"))
+                  .join())
+          .isPresent();
+    }
   }
 
   @Test

@@ -120,7 +120,7 @@ record PostgresChecks(SchemaNames layout) implements SqlChecks {
     if (!isOwnSum) {
       new RoleDependence(layout).requireStillNone(snapshot, query.text());
     }
-    Sql.execute(snapshot, "ROLLBACK TO unchecked");
+    Sql.execute(snapshot, "ROLLBACK TO unchecked; RELEASE unchecked");
     return rows;
   }
 

@@ -73,7 +73,7 @@ record RoleDependence(SchemaNames layout) {
   private static final String REACHED =
       """
       WITH RECURSIVE reached (kind, id, tree) AS (
-          SELECT 'check', ?::regproc::oid, ?::text
+          SELECT 'check', ?::regproc::oid, ?::text COLLATE "C"
         UNION SELECT used.kind, used.id, CASE used.kind
             WHEN 'relation' THEN concat((SELECT ev_action::text FROM pg_rewrite JOIN pg_class c ON c.oid = ev_class
                 WHERE ev_class = used.id AND ev_type = '1' AND relkind = 'v'),

@@ -205,15 +205,20 @@ public record SchemaNames(String database, String schema, LedgerNames columns) i
   /**
    * The locks come before the snapshot. To an older snapshot, a table that {@code ALTER TABLE} has
    * rewritten, or that was emptied and filled again, looks empty.
+   *
+   * <p>Only a snapshot that lacks a table gets the savepoint to which a failed read goes back. On
+   * old releases a standby skips rows inside a savepoint: see docs/postgresql-standby-savepoint.md.
    */
   @Override
   public void beginSnapshot(Connection connection) throws SQLException {
     PostgresServer.limit(connection, PostgresServer.USUAL);
     Sql.execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; " + IN_HEAP_ORDER);
-    if (!lock(connection, tables())) {
-      for (SqlTable table : SqlTable.values()) {
-        lock(connection, name(table));
-      }
+    if (lock(connection, tables())) {
+      Sql.execute(connection, "SELECT 1");
+      return;
+    }
+    for (SqlTable table : SqlTable.values()) {
+      lock(connection, name(table));
     }
     Sql.execute(connection, "SELECT 1; SAVEPOINT taken");
   }

@@ -41,7 +41,6 @@ public record TriggerJournal(SchemaNames layout, boolean hasGate) implements Jou
       """
       CREATE TABLE %1$s (id bigint GENERATED ALWAYS AS IDENTITY, xid bigint DEFAULT txid_current(),
         kind smallint, row_id bigint, before text, after text) WITH (vacuum_truncate = false);
-      ALTER TABLE %1$s REPLICA IDENTITY FULL;
       CREATE TABLE %2$s (id bigint PRIMARY KEY, previous_id bigint NOT NULL, body text NOT NULL)
         WITH (vacuum_truncate = false);
       ALTER TABLE %2$s ALTER body SET STORAGE EXTERNAL;
