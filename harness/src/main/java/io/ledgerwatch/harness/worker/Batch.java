@@ -23,7 +23,7 @@ abstract sealed class Batch permits RowBatch, PaymentBatch {
 
   final Workload source;
 
-  /** The transfers that were drawn as rivals, and go in a call each. */
+  /** The transfers that are rivals, and go in a call each. */
   private final IntArrayList racing = new IntArrayList();
 
   private final Receipt[] intents;
@@ -52,10 +52,10 @@ abstract sealed class Batch permits RowBatch, PaymentBatch {
     Arrays.fill(transactions, NONE);
   }
 
-  static Batch of(Bank bank, Workload source, int capacity, boolean chains) {
+  static Batch of(Bank bank, Workload source, int capacity, Sharing sharing) {
     return bank.terms().custom()
         ? new PaymentBatch(source, capacity)
-        : new RowBatch(bank, source, capacity, chains);
+        : new RowBatch(bank, source, capacity, sharing);
   }
 
   /** Returns the transfer's number in this batch, or {@link #NONE} if it is left out. */
@@ -82,6 +82,12 @@ abstract sealed class Batch permits RowBatch, PaymentBatch {
     return racing.size() < MOST_RACING
         && source.hasARival(stream.id(), intent.sequence())
         && racing.addInt(size);
+  }
+
+  /** Has an earlier transfer and the one that is taken next sent {@link #apart}. */
+  final void race(int earlier) {
+    racing.addInt(earlier);
+    racing.addInt(size);
   }
 
   /** Sends what was built. It never fails: what the store did not answer is unknown. */

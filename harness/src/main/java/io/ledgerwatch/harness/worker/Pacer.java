@@ -63,6 +63,12 @@ final class Pacer {
   private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_YIELD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A racing round costs two more calls, so all nodes together have one at most this often. */
+  private static final long RACE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** It also takes the turn of a round with chains, so that many of those come in between. */
+  private static final int CHAINED_ROUNDS_FOR_A_RACE = 20;
+
   private final Limit limit;
 
   /** What was in flight as each open round began. Rounds end in about that order. */
@@ -71,6 +77,10 @@ final class Pacer {
   private final int otherNodes;
   private final long minGapNanos;
   private final boolean chains;
+
+  /** So many transfers nearly always include two that share an account. */
+  private final int enoughToShare;
+
   private double rate;
   private boolean hasRun;
   private long runUntil;
@@ -80,6 +90,8 @@ final class Pacer {
   private long earnedAt;
   private long startedAt;
   private long notBefore;
+  private long racedAt;
+  private long lastStoreNanos;
   private double recentAttempts = 1;
   private double recentCommits = 1;
   private int inFlight;
@@ -91,13 +103,10 @@ final class Pacer {
     boolean mayChain = storeTakesChains && !bank.terms().custom();
     // Every transfer with a fee writes one of a few accounts, as in a small bank.
     boolean fewAccounts = bank.terms().fee() > 0 && !bank.terms().custom();
-    limit =
-        new Limit(
-            fewAccounts
-                ? Math.min(bank.accounts(), 2 * bank.terms().feeAccounts())
-                : bank.accounts(),
-            mayChain,
-            spec.likelyInFlight() / workerNodes);
+    long accounts =
+        fewAccounts ? Math.min(bank.accounts(), 2 * bank.terms().feeAccounts()) : bank.accounts();
+    limit = new Limit(accounts, mayChain, spec.likelyInFlight() / workerNodes);
+    enoughToShare = (int) Math.ceil(2 * Math.sqrt((double) accounts));
     otherNodes = workerNodes - 1;
     minGapNanos =
         Math.max(MIN_GAP_NANOS, Math.min(MAX_GAP_NANOS / 2, workerNodes * GAP_NANOS_PER_NODE));
@@ -106,6 +115,7 @@ final class Pacer {
     earnedAt = now;
     startedAt = now;
     notBefore = now;
+    racedAt = now;
   }
 
   /** In a large bank only the hottest accounts would form chains, and most of those are stale. */
@@ -190,6 +200,19 @@ final class Pacer {
     return limit.isFar() ? 2L * limit.attempts(mostOwed()) : 0;
   }
 
+  /** Says whether the round that starts now is a {@link Sharing#RACING racing} one. */
+  boolean takesARace(long now) {
+    long gap = Math.max(RACE_GAP_NANOS, chains ? lastStoreNanos * CHAINED_ROUNDS_FOR_A_RACE : 0);
+    boolean due = now - racedAt >= gap * (otherNodes + 1);
+    racedAt = due ? now : racedAt;
+    return due;
+  }
+
+  /** A racing round has no chains, so in a small bank most of a larger one would be left out. */
+  int racingRoundSize() {
+    return chains ? Math.min(roundSize(), enoughToShare) : roundSize();
+  }
+
   void started(long now, int size) {
     inFlight += size;
     begunWith.add(inFlight);
@@ -211,6 +234,7 @@ final class Pacer {
    */
   void finished(int size, int won, int inDoubt, long storeNanos, long now) {
     int committed = won + inDoubt;
+    lastStoreNanos = storeNanos;
     inFlight -= size;
     commits += committed;
     credit -= rate == 0 ? 0 : committed;

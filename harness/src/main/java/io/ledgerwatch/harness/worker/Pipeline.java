@@ -117,7 +117,7 @@ final class Pipeline {
                 .orElse(now);
     if (trickle.isDue(pacer.runs(now), waited, now)
         && trickle.hasRoom(trickling.size() + unknowns.since(trickle.from()))) {
-      Round round = draw(1);
+      Round round = draw(1, Sharing.LEFT_OUT);
       if (round.size() > 0) {
         trickling.add(round);
         log(round);
@@ -143,9 +143,18 @@ final class Pipeline {
     }
   }
 
-  private Round draw(int size) {
-    boolean chains = pacer.chains() || (store.takesChains() && store.addsDifferences());
-    Round round = new Round(spec, workload, size, chains, loop.nanoTime());
+  private Sharing nextSharing() {
+    if (!pacer.chains() && store.takesChains() && store.addsDifferences()) {
+      return Sharing.CHAINED;
+    }
+    if (!spec.bank().terms().custom() && pacer.takesARace(loop.nanoTime())) {
+      return Sharing.RACING;
+    }
+    return pacer.chains() ? Sharing.CHAINED : Sharing.LEFT_OUT;
+  }
+
+  private Round draw(int size, Sharing sharing) {
+    Round round = new Round(spec, workload, size, sharing, loop.nanoTime());
     for (int turns = 0; turns < streams.size() && round.size() < size; turns++) {
       WorkerStream stream = streams.takeTurn();
       if (stream != null) {
@@ -156,8 +165,10 @@ final class Pipeline {
   }
 
   private boolean startRound() {
-    int wanted = Math.min(pacer.roundSize(), reads.largestRound());
-    Round round = draw(wanted);
+    Sharing sharing = nextSharing();
+    int size = sharing == Sharing.RACING ? pacer.racingRoundSize() : pacer.roundSize();
+    int wanted = Math.min(size, reads.largestRound());
+    Round round = draw(wanted, sharing);
     if (round.size() < wanted) {
       streams.widenTo(pacer.slotsForTheDistance());
     }

@@ -32,11 +32,11 @@ final class Round {
   private int committed;
   private int inDoubt;
 
-  Round(RunSpec spec, Workload source, int capacity, boolean chains, long drawnAt) {
+  Round(RunSpec spec, Workload source, int capacity, Sharing sharing, long drawnAt) {
     this.source = source;
     this.drawnAt = drawnAt;
     intents = new Receipt[capacity];
-    batch = Batch.of(spec.bank(), source, capacity, chains);
+    batch = Batch.of(spec.bank(), source, capacity, sharing);
     transfers = new int[capacity];
     Arrays.fill(transfers, Batch.NONE);
   }

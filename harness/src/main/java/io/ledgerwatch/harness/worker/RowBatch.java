@@ -4,6 +4,7 @@ import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.audit.workload.HoldPool;
 import io.ledgerwatch.audit.workload.Operation;
@@ -18,13 +19,14 @@ import java.util.Arrays;
  * <p>Of two transfers that build on the same read of an account, only one can commit. So the later
  * one is chained to the earlier, or else left out. The first such transfer in each round is sent
  * unchained, so that it conflicts: at a low rate rounds seldom overlap, and the store would then
- * never have a conflict to get wrong. Operations on a hold that were drawn as rivals are unchained
+ * never have a conflict to get wrong. In a {@link Sharing#RACING racing} round the two also meet in
+ * time. Operations on a hold that were drawn as rivals are unchained
  * too, and the first few of a round are sent in a call each, so that they race in the store.
  */
 final class RowBatch extends Batch {
   private final Bank bank;
   private final HoldPool holds;
-  private final boolean chains;
+  private final Sharing sharing;
 
   /** The rows of each transfer: its legs, any hold that must be absent, and its slot. */
   private final long[] keys;
@@ -38,10 +40,10 @@ final class RowBatch extends Batch {
   private boolean hasRival;
   private int noBalance = NONE;
 
-  RowBatch(Bank bank, Workload source, int capacity, boolean chains) {
+  RowBatch(Bank bank, Workload source, int capacity, Sharing sharing) {
     super(source, capacity);
     this.bank = bank;
-    this.chains = chains;
+    this.sharing = sharing;
     holds = bank.holds();
     keys = new long[capacity * bank.terms().mostRows()];
     earlier = new int[keys.length];
@@ -51,18 +53,21 @@ final class RowBatch extends Batch {
   @Override
   int add(Receipt intent, WorkerStream stream) {
     int slot = rows + intent.legs();
-    boolean shares = false;
+    int shared = NONE;
     for (int row = rows; row < slot; row++) {
       keys[row] = intent.account(row - rows);
       earlier[row] = lastRows.of(keys[row]);
-      shares |= earlier[row] != NONE;
+      shared = earlier[row] == NONE ? shared : earlier[row];
     }
     if (races(intent, stream)) {
       Arrays.fill(earlier, rows, slot, NONE);
-    } else if (shares && !hasRival) {
+    } else if (shared != NONE && !hasRival) {
       hasRival = true;
+      if (sharing == Sharing.RACING) {
+        race(transferOf(shared));
+      }
       Arrays.fill(earlier, rows, slot, NONE);
-    } else if (shares && !chains) {
+    } else if (shared != NONE && sharing != Sharing.CHAINED) {
       return NONE;
     } else {
       for (int row = rows; row < slot; row++) {
@@ -77,6 +82,11 @@ final class RowBatch extends Batch {
     keys[slot] = slotKey(transfer);
     rows = slot + 1;
     return transfer;
+  }
+
+  /** Each transfer's rows end with its slot. */
+  private int transferOf(int row) {
+    return (int) Arrays.stream(keys, 0, row).filter(Text::isSlot).count();
   }
 
   @Override

@@ -47,6 +47,7 @@ class WorkersTest {
   private Workers workers;
   private long rate;
   private int batches;
+  private int rivals;
 
   @AfterEach
   void noReadWasCalledWrong() {
@@ -65,6 +66,7 @@ class WorkersTest {
           @Override
           public void sent(Transactions batch) {
             batches++;
+            rivals += batch.size() == 1 && rate > 100 ? 1 : 0;
           }
         });
     workers =
@@ -109,7 +111,8 @@ class WorkersTest {
     start(BANK, perSecond);
     order(Mode.RUN, 20);
     assertThat((double) log.count(Outcome.COMMITTED) / (20 * perSecond)).isBetween(0.99, 1.01);
-    assertThat(batches).isLessThan(mostBatches + 10);
+    assertThat(batches - rivals).isLessThan(mostBatches + 10);
+    assertThat(rivals).as("two rivals, at most twice a second").isLessThanOrEqualTo(2 * 2 * 20);
     assertThat(workers.status().waits().p99Micros()).isBetween(3_000L, 30_000L);
   }
 
