@@ -25,7 +25,7 @@
     @if(violation.lost() != null && violation.lost().transfers() > 0)
     <div><dt>acknowledged transfers lost</dt><dd class="lost">${violation.lost().exact() ? "" : "at least "}${Words.count(violation.lost().transfers())}, which moved ${Words.count(violation.lost().amount())}</dd></div>
     @endif
-    <div><dt>copies blamed</dt><dd>${violation.copies().isEmpty() ? "not known" : telling.named(String.join(", ", violation.copies()))}</dd></div>
+    <div><dt>copies blamed</dt><dd>${violation.blamed().map(telling::named).orElse("not known")}</dd></div>
     <div><dt>found by</dt><dd>${Words.name(violation.check())} check</dd></div>
     <div><dt>times</dt><dd>at least ${Words.count(violation.count())}</dd></div>
     <div><dt>reported, ${Words.clock(page.reportedMillis(violation))} into the run</dt><dd>${Words.time(violation.reportedAt())}</dd></div>

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param lost null unless the store lost acknowledged transfers
  * @param label the store's name for a bad commit that has no version, and so has only bounds
  * @param checks the plan's checks that fail with it
+ * @param sides two sets of copies, if one of them is at fault and nothing shows which; else none.
+ *     They are not among {@code copies}
  */
 public record Finding(
     String id,
@@ -42,7 +45,8 @@ public record Finding(
     List<String> unexamined,
     @Nullable Lost lost,
     @Nullable String label,
-    List<FailedCheck> checks) {
+    List<FailedCheck> checks,
+    List<List<String>> sides) {
   /** Stands for {@code badAt} while the store has given no version that is known to be wrong. */
   public static final long UNBOUNDED = Long.MAX_VALUE;
 
@@ -50,7 +54,7 @@ public record Finding(
   public static final Comparator<Finding> ORDER =
       Comparator.comparingLong(Finding::badAt).thenComparing(Finding::id);
 
-  /** One with which no check of the plan fails. */
+  /** One with which no check of the plan fails, and that leaves no side open. */
   public Finding(
       String id,
       String kind,
@@ -89,12 +93,18 @@ public record Finding(
         unexamined,
         lost,
         label,
+        List.of(),
         List.of());
   }
 
   /** Whether a copy is blamed, or could be where none is. */
   public boolean mayBeOn(String copy) {
-    return (copies.isEmpty() ? unexamined : copies).contains(copy);
+    return suspects().contains(copy) || (copies.isEmpty() && unexamined.contains(copy));
+  }
+
+  /** The copies that are blamed, and those of both sides. */
+  public List<String> suspects() {
+    return Stream.concat(copies.stream(), sides.stream().flatMap(List::stream)).toList();
   }
 
   /** The same, with these checks, and a further sentence on them. */
@@ -126,7 +136,8 @@ public record Finding(
         unexamined,
         lost,
         label,
-        failed);
+        failed,
+        sides);
   }
 
   /** The first rows that one of the plan's checks gave on a copy; {@code more} if it had others. */

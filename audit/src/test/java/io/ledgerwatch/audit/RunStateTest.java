@@ -41,8 +41,7 @@ class RunStateTest {
             Instant.EPOCH,
             List.of(),
             null,
-            null,
-            List.of());
+            null);
     RunState state =
         new RunState(
             "auditor-1",

@@ -56,6 +56,7 @@ public final class ReportJson {
           .add(Violation.class, "commitLabel", null)
           .add(Violation.class, "lost", null)
           .add(Violation.Account.class, "overdraft", 0L)
+          .add(Violation.class, "sides", List.of())
           .add(Violation.Transfer.class, "fee", 0L)
           .add(Violation.Transfer.class, "feeAccount", null)
           .add(Violation.Transfer.class, "furtherLegs", List.of())

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param lookups commands that show the wrong rows in the store itself
  * @param lost null unless the store lost acknowledged transfers
  * @param checks the plan's checks that fail with it, and their rows
+ * @param sides two sets of copies, if one of them is at fault and nothing shows which; else none
  */
 public record Violation(
     String kind,
@@ -51,7 +52,8 @@ public record Violation(
     List<String> steps,
     List<String> lookups,
     Finding.@Nullable Lost lost,
-    List<Finding.FailedCheck> checks) {
+    List<Finding.FailedCheck> checks,
+    List<List<String>> sides) {
 
   /** Finds the versions in a summary, such as both of "went back from version 9 to 7". */
   public static final Pattern VERSION =
@@ -147,7 +149,8 @@ public record Violation(
         finding.steps(),
         lookups,
         finding.lost(),
-        finding.checks());
+        finding.checks(),
+        finding.sides());
   }
 
   /** The commit, or else the bounds, as the end of a sentence. */
@@ -188,7 +191,16 @@ public record Violation(
 
   /** One line: what, on which copies, and where. */
   public String headline() {
-    return kind + (copies.isEmpty() ? "" : " on " + String.join(", ", copies)) + " " + where();
+    return kind + blamed().map(names -> " on " + names).orElse("") + " " + where();
+  }
+
+  /** The copies at fault in running text, as far as they are known. */
+  public Optional<String> blamed() {
+    if (!copies.isEmpty() || sides.isEmpty()) {
+      return Optional.of(String.join(", ", copies)).filter(names -> !names.isEmpty());
+    }
+    return Optional.of(
+        sides.stream().map(Explanation::names).collect(Collectors.joining(", or ", "either ", "")));
   }
 
   /** The headline, with the explanation set in beneath it. */

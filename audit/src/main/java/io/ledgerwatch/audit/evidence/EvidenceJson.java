@@ -53,6 +53,7 @@ public final class EvidenceJson {
           .add(Finding.class, "checks", List.of())
           .add(Finding.class, "label", null)
           .add(Finding.class, "lost", null)
+          .add(Finding.class, "sides", List.of())
           .add(Finding.class, "unexamined", List.of())
           .add(Finding.Account.class, "overdraft", 0L)
           .add(Mishaps.class, "unfit", "")

@@ -68,8 +68,8 @@ final class LossRule {
     }
     for (String alone : copies(loss.slots(), Slot::mayHaveTakenItAlone)) {
       remark.append(
-          " Either side may be at fault: the others lost it, as in a failover, or %s went back and then took it alone."
-              .formatted(alone));
+          " Either side may be at fault: %s lost it, as in a failover, or %s went back and then took it alone."
+              .formatted(lacking.isEmpty() ? "the others" : Explanation.names(lacking), alone));
     }
     List<String> lessFar = loss.wentBackLessFar();
     if (!lessFar.isEmpty()) {
@@ -88,6 +88,23 @@ final class LossRule {
             List.of(),
             unanswered.seen() || loss.mayEndLater() ? loss.lost().inexact() : loss.lost(),
             (remark.toString().strip() + " " + remark(unanswered)).strip()));
+  }
+
+  /**
+   * The copies that lack a lost transfer, and the member that may have taken it alone. There are no
+   * sides if there is no such member.
+   */
+  static List<List<String>> sides(Event cause, List<String> shownOn) {
+    List<String> alone =
+        cause.filings().stream().flatMap(one -> takenAlone(one.exhibit())).distinct().toList();
+    List<String> others = shownOn.stream().filter(copy -> !alone.contains(copy)).toList();
+    return alone.isEmpty() || others.isEmpty() ? List.of() : List.of(others, alone);
+  }
+
+  private static Stream<String> takenAlone(Exhibit exhibit) {
+    return exhibit instanceof LossExhibit loss
+        ? copies(loss.slots(), Slot::mayHaveTakenItAlone).stream()
+        : Stream.empty();
   }
 
   /** The most that an entry may call right, if a commit that nobody saw may be lost as well. */
@@ -148,14 +165,7 @@ final class LossRule {
    */
   static void apply(List<Map.Entry<Anomaly, Filing>> all) {
     List<Exhibit> exhibits = all.stream().map(entry -> entry.getValue().exhibit()).toList();
-    Set<String> alone =
-        exhibits.stream()
-            .flatMap(
-                one ->
-                    one instanceof LossExhibit loss
-                        ? copies(loss.slots(), Slot::mayHaveTakenItAlone).stream()
-                        : Stream.empty())
-            .collect(Collectors.toSet());
+    Set<String> alone = exhibits.stream().flatMap(LossRule::takenAlone).collect(Collectors.toSet());
     all.removeIf(
         entry ->
             entry.getKey().kind() == Kind.MISSING_COMMIT

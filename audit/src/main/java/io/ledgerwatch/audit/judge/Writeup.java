@@ -95,6 +95,9 @@ final class Writeup {
             .mapToLong(event -> event.anomaly().goodThrough())
             .reduce(anomaly.goodThrough(), Math::min);
     Filing filing = cause.filings().get(0);
+    List<List<String>> sides = LossRule.sides(cause, copies);
+    List<String> blamed =
+        copies.stream().filter(copy -> sides.isEmpty() || !sides.get(0).contains(copy)).toList();
     return new Finding(
         (anomaly.kind().label() + "-" + cause.anomaly().badAt() + "-" + String.join("-", copies))
             .replaceAll("[^A-Za-z0-9-]", "-"),
@@ -103,7 +106,8 @@ final class Writeup {
         summary(
             setting,
             anomaly,
-            copies,
+            blamed,
+            !sides.isEmpty(),
             mayBeTorn,
             Stream.concat(
                     Stream.of(
@@ -112,7 +116,7 @@ final class Writeup {
                         ShardRule.whereabouts(cause.anomaly(), coverage)),
                     Caveats.of(entry))
                 .toList()),
-        copies,
+        blamed,
         commit,
         commit != null
             && anomaly.blame() == Anomaly.Blame.OWN
@@ -153,7 +157,9 @@ final class Writeup {
                 Comparator.comparingLong(Finding.Lost::transfers)
                     .thenComparing(Finding.Lost::exact))
             .orElse(null),
-        CopyStateRule.label(cause.filings()));
+        CopyStateRule.label(cause.filings()),
+        List.of(),
+        sides);
   }
 
   /**
@@ -245,6 +251,7 @@ final class Writeup {
       Setting setting,
       Anomaly anomaly,
       List<String> copies,
+      boolean hasSides,
       boolean mayBeTorn,
       List<String> remarks) {
     List<String> sentences = new ArrayList<>();
@@ -255,7 +262,7 @@ final class Writeup {
                     ? Explanation.names(copies)
                     : anomaly.kind() == Kind.WRONG_READ
                         ? "a member that the store does not name"
-                        : "copies that are not known",
+                        : hasSides ? "one of two sides" : "copies that are not known",
                 Explanation.place(
                     anomaly.goodThrough(),
                     Objects.requireNonNullElse(anomaly.commit(), anomaly.badAt())),

@@ -55,6 +55,22 @@ class LossOfOneTransferTest {
         .doesNotContain(placements.get(0));
   }
 
+  @Test
+  void noCopyIsBlamedIfEitherSideMayBeAtFault() {
+    Exhibit.Slot keeps = new Exhibit.Slot("c", false, "0 3 4 5");
+
+    Finding certain = findings(lossBeside(keeps)).get(0);
+    assertThat(certain.copies()).containsExactly("a");
+    assertThat(certain.sides()).isEmpty();
+
+    Finding open = findings(lossBeside(keeps.perhapsTakenAlone())).get(0);
+    assertThat(open.copies()).isEmpty();
+    assertThat(open.sides()).containsExactly(List.of("a"), List.of("c"));
+    assertThat(open.firstBadCommit()).isEqualTo(181);
+    assertThat(open.summary()).startsWith("On one of two sides,");
+    assertThat(ALL).as("no version of these counts as verified").allMatch(open::mayBeOn);
+  }
+
   private static Exhibit onlyOn(String copy, Outcome outcome) {
     Transfer other =
         new Transfer(1, 0, 3, 4, 5, outcome, outcome == Outcome.COMMITTED ? 181 : 0, false);
@@ -64,9 +80,8 @@ class LossOfOneTransferTest {
         ALL.stream().map(one -> shown(one, one.equals(copy))).toList());
   }
 
-  private static List<Exhibit> leftBeside(Exhibit.Slot keeper, List<Exhibit> others) {
-    Exhibit loss =
-        new LossExhibit(
+  private static Exhibit lossBeside(Exhibit.Slot keeper) {
+    return new LossExhibit(
             null,
             TOLD,
             181,
@@ -74,8 +89,11 @@ class LossOfOneTransferTest {
             190,
             new Finding.Lost(1, 5, true),
             List.of(new Exhibit.Slot("a", true, null), keeper));
+  }
+
+  private static List<Exhibit> leftBeside(Exhibit.Slot keeper, List<Exhibit> others) {
     List<Map.Entry<Anomaly, Filing>> all = new ArrayList<>();
-    Stream.concat(Stream.of(loss), others.stream())
+    Stream.concat(Stream.of(lossBeside(keeper)), others.stream())
         .forEach(one -> all.add(Court.entry(JUDGE.anomalies(one).get(0), one)));
     LossRule.apply(all);
     return all.stream().map(entry -> entry.getValue().exhibit()).toList();
@@ -191,12 +209,16 @@ class LossOfOneTransferTest {
   }
 
   private static List<String> entries(Exhibit... exhibits) {
+    return findings(exhibits).stream().map(Finding::id).toList();
+  }
+
+  private static List<Finding> findings(Exhibit... exhibits) {
     List<Filing> filings =
         Stream.of(exhibits)
             .map(one -> new Filing(one, Check.LEDGER, Instant.EPOCH, Instant.EPOCH, List.of()))
             .toList();
     return Grouping.entries(JUDGE, filings, SearchExtent.through(ALL, 200)).stream()
-        .map(entry -> entry.finding().id())
+        .map(entry -> entry.finding())
         .toList();
   }
 }

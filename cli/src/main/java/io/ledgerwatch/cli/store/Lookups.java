@@ -36,7 +36,7 @@ public record Lookups(StoreAdapter adapter, Supplier<StoreSettings> latest) {
     return accounts
         .flatMap(
             account ->
-                finding.copies().stream()
+                finding.suspects().stream()
                     .flatMap(copy -> adapter.lookup(settings(), copy, version, account).stream()))
         .distinct()
         .limit(MOST)

@@ -66,6 +66,7 @@ class WorkersTest {
           @Override
           public void sent(Transactions batch) {
             batches++;
+            // At a lower rate, whole rounds have one transfer.
             rivals += batch.size() == 1 && rate > 100 ? 1 : 0;
           }
         });

@@ -132,6 +132,8 @@ public final class MemberRollbackSchedule extends RunSchedule {
         open.size() == 1
             && entry.kind().equals(Kind.LOST_HISTORY.label())
             && !entry.firstProven()
+            && entry.copies().isEmpty()
+            && entry.sides().get(1).equals(List.of(MEMBER))
             && (!alone || (entry.goodThrough() < first && backup < entry.badAt())),
         Invariant.RIGHT_FINDING,
         "not one unproven loss on either side, around " + first,
