@@ -32,11 +32,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Judges the suspicions that the store has left to the audit. A leg was misread if the account's
  * history never goes back to the balance that was read. Any other row was if the copy has passed
- * its checks there. A suspicion that cannot be judged stays open.
+ * its checks there. A suspicion that cannot be judged stays open, however usual its read is.
  */
 final class DoubtAudit {
   /** History stays for so many verified windows, for doubts that are still on their way. */
@@ -58,8 +59,12 @@ final class DoubtAudit {
 
   private static final long AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** How often history is asked for in vain, before a usual read is taken to have none. */
-  private static final int TRIES_FOR_A_USUAL_READ = 4;
+  /** What one copy's history shows of a read. */
+  private enum Shown {
+    RIGHT,
+    WRONG,
+    NOTHING
+  }
 
   private enum State {
     NEW,
@@ -74,9 +79,6 @@ final class DoubtAudit {
     State state;
     long askAt;
     int tries;
-
-    /** Whether some history has lacked the read. It is then no longer usual. */
-    boolean lacked;
 
     Case(Suspicion suspicion, ReadDoubt doubt, long heardAt) {
       this.suspicion = suspicion;
@@ -141,13 +143,13 @@ final class DoubtAudit {
   }
 
   /**
-   * The verified window, or the one that was verified when a worker's read came under a suspicion
+   * The verified window, or the one that was verified when a read came under a suspicion
    * that is still open. That read may be stale, so the oldest history may be what clears it.
    */
   private long awaitedWindow() {
     long verified = windows.verified().ordinal();
     List<String> open =
-        known().open().stream().filter(one -> one.copy() == null).map(Suspicion::name).toList();
+        known().open().stream().map(Suspicion::name).toList();
     verifiedWhenHeard.keySet().retainAll(Set.copyOf(open));
     open.forEach(name -> verifiedWhenHeard.putIfAbsent(name, verified));
     return verifiedWhenHeard.values().stream()
@@ -167,7 +169,7 @@ final class DoubtAudit {
   /** The history that the store must keep, if reads of some copy can be judged by nothing else. */
   Optional<KeptPast> keptPast() {
     Layout layout = auditors.layout();
-    if (layout.copies().stream().allMatch(copy -> layout.kind(copy).oldReads())) {
+    if (layout.copies().stream().allMatch(copy -> layout.kind(copy).oldReads()) && !known().expectUnplacedReads()) {
       return Optional.empty();
     }
     Window verified = windows.verified();
@@ -204,7 +206,7 @@ final class DoubtAudit {
           && loop.nanoTime() - one.askAt >= 0
           && one.through() <= checked.applyAsLong(one.copy())) {
         asking++;
-        ask(one, checked.applyAsLong(one.copy()));
+        ask(one, checked);
       } else if (one.state == State.WRONG && !one.doubt.unprovable() && isDue(one, checked)) {
         Suspicion proven = one.suspicion.at(new Suspicion.Proven(one.doubt.reads()));
         keeper.learn(Facts.of(known().with(proven.since(one.doubt.since().floor()))));
@@ -256,78 +258,88 @@ final class DoubtAudit {
         .ifPresent(next -> keeper.learn(Facts.of(Suspicions.NONE.with(next))));
   }
 
-  private void ask(Case one, long checked) {
-    List<Piece> pieces = history(one, one.isOfALeg() ? beforeALaterGap(one, checked) : checked);
+  /**
+   * Asks the doubted copy's history first. While that settles nothing, the other members are asked
+   * in turn, since they have the same commits. They can clear the read, and cannot convict it.
+   */
+  private void ask(Case one, ToLongFunction<String> checked) {
+    Layout layout = auditors.layout();
+    List<String> witnesses =
+        Stream.concat(Stream.of(one.copy()), layout.members().stream())
+            .distinct()
+            .filter(copy -> layout.listsCommits(copy) && one.through() <= checked.applyAsLong(copy))
+            .toList();
+    if (!witnesses.contains(one.copy())) {
+      // Net changes do not show a balance that came and went.
+      clear(one);
+      return;
+    }
+    String witness = witnesses.get(one.tries++ % witnesses.size());
+    long through = checked.applyAsLong(witness);
     one.state = State.ASKING;
     loop.when(
-        one.isOfALeg() ? readForALeg(one, pieces) : readForABalance(one, pieces),
-        (judgement, failure) -> {
-          one.state = State.NEW;
-          one.askAt = loop.nanoTime() + AGAIN_NANOS;
-          if (failure == null) {
-            judgement.run();
-          } else if (one.doubt.usual() && !one.lacked && ++one.tries >= TRIES_FOR_A_USUAL_READ) {
+        one.isOfALeg() ? readForALeg(one, witness, through) : readForABalance(one, witness, through),
+        (shown, failure) -> {
+          boolean wrong = shown == Shown.WRONG && witness.equals(one.copy());
+          one.state = wrong ? State.WRONG : State.NEW;
+          one.askAt = loop.nanoTime() + AGAIN_NANOS * (one.tries / witnesses.size());
+          if (shown == Shown.RIGHT) {
             clear(one);
           }
         });
   }
 
   /** The last window of the unbroken history that passes the read; else {@code checked}. */
-  private long beforeALaterGap(Case one, long checked) {
+  private long beforeALaterGap(Case one, String copy, long checked) {
     return kept.subMap(one.through(), true, checked, true).values().stream()
-        .filter(window -> window.histories.containsKey(one.copy()))
-        .takeWhile(window -> !window.history(one.copy()).isGap())
+        .filter(window -> window.histories.containsKey(copy))
+        .takeWhile(window -> !window.history(copy).isGap())
         .mapToLong(Window::ordinal)
         .max()
         .orElse(checked);
   }
 
-  private CompletableFuture<Runnable> readForALeg(Case one, List<Piece> pieces) {
+  private CompletableFuture<Shown> readForALeg(Case one, String copy, long checked) {
+    List<Piece> pieces = history(one, copy, beforeALaterGap(one, copy, checked));
     KeyRange account = KeyRange.single(one.doubt.read().key());
     KeyRange slot = KeyRange.single(Objects.requireNonNull(one.doubt.receipt()).key());
-    long end = ownPositionAfter(one);
+    long end = ownPositionAfter(one, copy);
     return Futures.all(List.of(auditors.captured(pieces, account), auditors.captured(pieces, slot)))
         .thenApply(
             histories ->
-                () ->
-                    judge(
-                        one,
-                        histories.get(0).changesIn(account),
-                        histories.get(1).changesIn(slot),
-                        end));
+                judge(
+                    one, histories.get(0).changesIn(account), histories.get(1).changesIn(slot), end));
   }
 
   /**
-   * Only a history that reaches back to before the read can prove it wrong. A balance beside an old
-   * heartbeat is not usual, and bars a pass unless some history has it.
+   * Any history that has the balance clears the read. Only one that reaches back to before the read
+   * can prove it wrong, and only if the store promises fresh reads.
    */
-  private CompletableFuture<Runnable> readForABalance(Case one, List<Piece> all) {
-    long before = one.doubt.since().floor();
+  private CompletableFuture<Shown> readForABalance(Case one, String copy, long checked) {
+    // The floor is a position of the doubted copy, which another may not share.
+    long before = copy.equals(one.copy()) ? one.doubt.since().floor() : 0;
+    List<Piece> all = history(one, copy, beforeALaterGap(one, copy, checked));
     List<Piece> pieces = all.stream().filter(piece -> piece.through() > before).toList();
-    if (pieces.isEmpty()
-        || (pieces.get(0).after() > before && one.doubt.usual())
-        || !auditors.layout().listsCommits(one.copy())) {
-      return CompletableFuture.completedFuture(() -> clear(one));
-    }
+    long start = pieces.isEmpty() ? before : pieces.get(0).after();
+    boolean proves = !one.doubt.unprovable() && !pieces.isEmpty() && start <= before;
     KeyRange account = KeyRange.single(one.doubt.read().key());
     return auditors
         .captured(pieces, account)
         .thenApply(history -> holds(history.changesIn(account), one.doubt.read()))
         .thenCompose(
             held ->
-                held || !one.doubt.unprovable()
+                held || proves
                     ? CompletableFuture.completedFuture(held)
-                    : heldEarlier(one, all, Math.max(before, pieces.get(0).after())))
-        .thenApply(held -> held ? () -> clear(one) : () -> one.state = State.WRONG);
+                    : heldEarlier(one, copy, all, Math.max(before, start)))
+        .thenApply(held -> held ? Shown.RIGHT : proves ? Shown.WRONG : Shown.NOTHING);
   }
 
   /**
    * A balance that may be stale can be older than the heartbeat beside it, as from a cache. So all
    * earlier history is read that the auditors or the copy still have.
    */
-  private CompletableFuture<Boolean> heldEarlier(Case one, List<Piece> kept, long before) {
+  private CompletableFuture<Boolean> heldEarlier(Case one, String copy, List<Piece> kept, long before) {
     KeyRange account = KeyRange.single(one.doubt.read().key());
-    one.lacked = true;
     List<CompletableFuture<Boolean>> looks = new ArrayList<>();
     kept.stream()
         .filter(piece -> piece.through() <= before)
@@ -335,13 +347,13 @@ final class DoubtAudit {
             piece -> looks.add(holdsUnlessGone(auditors.captured(List.of(piece), account), one)));
     looks.add(
         auditors
-            .state(one.copy())
+            .state(copy)
             .thenCompose(
                 state ->
                     state.historyStart() < before
                         ? holdsUnlessGone(
                             auditors.read(
-                                Piece.history(one.copy(), account, state.historyStart(), before)),
+                                Piece.history(copy, account, state.historyStart(), before)),
                             one)
                         : CompletableFuture.completedFuture(false)));
     return Futures.all(looks).thenApply(held -> held.contains(true));
@@ -363,8 +375,8 @@ final class DoubtAudit {
    * is known in one piece. A failover may have taken back the heartbeat that was shown before the
    * transfer, but not the one before that.
    */
-  private List<Piece> history(Case one, long through) {
-    return history(one.copy(), Math.min(one.doubt.since().ordinal() - 1, through), through);
+  private List<Piece> history(Case one, String copy, long through) {
+    return history(copy, Math.min(one.doubt.since().ordinal() - 1, through), through);
   }
 
   private List<Piece> history(String copy, long after, long through) {
@@ -387,28 +399,23 @@ final class DoubtAudit {
   }
 
   /** A position of the copy that comes after the reads. */
-  private long ownPositionAfter(Case one) {
+  private long ownPositionAfter(Case one, String copy) {
     return kept.tailMap(one.through()).values().stream()
-        .map(window -> window.positions.get(one.copy()))
+        .map(window -> window.positions.get(copy))
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(Long.MAX_VALUE);
   }
 
-  private void judge(Case one, Changes account, Changes slot, long end) {
+  private static Shown judge(Case one, Changes account, Changes slot, long end) {
     WrongReads.Row read = one.doubt.read();
     long commit = committedAt(slot, Objects.requireNonNull(one.doubt.receipt()));
-    if (!auditors.layout().listsCommits(one.copy())) {
-      // Net changes do not show a balance that came and went.
-      clear(one);
-    } else if (read.how() == WrongReads.How.NEVER_HELD && holdsAt(account, commit, read)) {
-      // The changes of one position may be listed in another order than that of their commits.
-      clear(one);
-    } else if (commit > 0 && neverGoesBack(account, commit, end, read)) {
-      one.state = State.WRONG;
-    } else if (commit > 0 || one.doubt.usual() || holds(account, read)) {
-      clear(one);
+    if (commit == 0) {
+      return holds(account, read) ? Shown.RIGHT : Shown.NOTHING;
     }
+    // The changes of one position may be listed in another order than that of their commits.
+    boolean beside = read.how() == WrongReads.How.NEVER_HELD && holdsAt(account, commit, read);
+    return !beside && neverGoesBack(account, commit, end, read) ? Shown.WRONG : Shown.RIGHT;
   }
 
   /** Whether a history that begins after the transfer has the balance that was read. */

@@ -95,7 +95,7 @@ public final class Pin {
       Long kept = seen.floorKey(used > ROOMY ? savedTwice : Math.min(savedTwice, summedFrom));
       seen.headMap(Objects.requireNonNullElse(kept, seen.firstKey())).clear();
     }
-    if (renewing || saved == null || pins.isEmpty()) {
+    if (renewing || saved == null) {
       return;
     }
     Progress oldest = seen.firstEntry().getValue();
@@ -110,6 +110,9 @@ public final class Pin {
               .positions()
               .forEach((copy, at) -> positions.merge(copy, at, Math::min));
         });
+    if (pins.isEmpty()) {
+      return;
+    }
     boolean idle = positions.equals(pinned) && failure.isEmpty() && used < ROOMY / 2;
     if (idle && loop.nanoTime() - pinnedAt < restNanos) {
       return;

@@ -43,11 +43,19 @@ final class FreshBalances {
   /** By then a member that is a little behind has caught up with the fresh read. */
   private static final Duration CATCHING_UP = Duration.ofSeconds(1);
 
-  /** The close waits no longer for a store that does not answer. */
+  /** A sample that takes longer is not taken: the close and the audit's history do not wait. */
   private static final long LONGEST_ASKING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Only so many of the coldest are taken, since a hot account often returns to a balance. */
   private static final int ACCOUNTS = 4;
+
+  /** A balance that may be wrong, from a read that was sent after a moment and at a time. */
+  private record Sample(
+      SuspicionBook.Moment before,
+      long sentAt,
+      Row read,
+      ReadDoubt.@Nullable Slot receipt,
+      boolean usual) {}
 
   private final Loop loop;
   private final CopyCalls member;
@@ -82,6 +90,8 @@ final class FreshBalances {
       return;
     }
     dueAt = loop.nanoTime() + ownGapNanos;
+    announce();
+    long sentAt = loop.nanoTime();
     long[] asked = heartbeatAndColdest(keys);
     CompletableFuture<Rows> first = member.readNow(asked);
     CompletableFuture<LatestRows> fresh = first.thenCompose(rows -> store.readLatest(asked));
@@ -89,7 +99,7 @@ final class FreshBalances {
         fresh,
         (read, failure) -> {
           if (failure == null && read.size() == asked.length) {
-            compare(before, first.join(), read.values());
+            compare(before, first.join(), read.values(), sentAt);
           }
         });
   }
@@ -99,9 +109,10 @@ final class FreshBalances {
    *
    * @param before a moment before that read was sent
    */
-  void lackedALeg(SuspicionBook.Moment before, Row read, ReadDoubt.Slot receipt) {
+  void lackedALeg(SuspicionBook.Moment before, Row read, ReadDoubt.Slot receipt, long sentAt) {
     if (canJudge(before)) {
-      readAgainSoon(before, read, receipt, true);
+      announce();
+      readAgainSoon(new Sample(before, sentAt, read, receipt, true));
     }
   }
 
@@ -112,6 +123,13 @@ final class FreshBalances {
 
   SuspicionBook.Moment now() {
     return book.latest();
+  }
+
+  /** Of a store whose copies all read the past, the audit would keep no verified history. */
+  private void announce() {
+    if (member.readsThePast() && !book.all().expectUnplacedReads()) {
+      book.adopt(Suspicions.UNPLACED);
+    }
   }
 
   /** A failover may take a transfer out of history, and only the tail tokens tell of one. */
@@ -133,7 +151,7 @@ final class FreshBalances {
     return LongStream.concat(LongStream.of(Heartbeat.KEY), coldest).toArray();
   }
 
-  private void compare(SuspicionBook.Moment before, Rows held, Values fresh) {
+  private void compare(SuspicionBook.Moment before, Rows held, Values fresh, long sentAt) {
     if (Heartbeat.read(held.values(), 0).floor() < before.verified()) {
       return; // The member may be being filled again.
     }
@@ -155,19 +173,17 @@ final class FreshBalances {
                     0,
                     Text.of(fresh, row),
                     Text.of(held.values(), row)))
-        .findFirst()
-        .ifPresent(read -> readAgainSoon(from, read, null, usual));
+        .forEach(read -> readAgainSoon(new Sample(from, sentAt, read, null, usual)));
   }
 
-  private void readAgainSoon(
-      SuspicionBook.Moment before, Row read, ReadDoubt.@Nullable Slot receipt, boolean usual) {
+  private void readAgainSoon(Sample sample) {
     asking++;
     askedAt = loop.nanoTime();
-    loop.schedule(CATCHING_UP, () -> readAgain(before, read, receipt, usual));
+    loop.schedule(CATCHING_UP, () -> readAgain(sample));
   }
 
-  private void readAgain(
-      SuspicionBook.Moment before, Row read, ReadDoubt.@Nullable Slot receipt, boolean usual) {
+  private void readAgain(Sample sample) {
+    Row read = sample.read;
     CompletableFuture<Rows> second = member.readNow(new long[] {read.key()});
     loop.when(
         second.thenCompose(rows -> member.store().readLatest(new long[] {Heartbeat.KEY})),
@@ -175,21 +191,18 @@ final class FreshBalances {
           asking--;
           if (failure == null
               && marker.size() == 1
+              && loop.nanoTime() - sample.sentAt < LONGEST_ASKING_NANOS
               && Objects.equals(Text.of(second.join().values(), 0), read.right())
               && book.all().open().stream().noneMatch(one -> one.name().equals(lastRaised))) {
-            raise(before, read, receipt, Heartbeat.read(marker.values(), 0), usual);
+            raise(sample, Heartbeat.read(marker.values(), 0));
           }
         });
   }
 
-  private void raise(
-      SuspicionBook.Moment before,
-      Row read,
-      ReadDoubt.@Nullable Slot receipt,
-      Heartbeat now,
-      boolean usual) {
+  private void raise(Sample sample, Heartbeat now) {
+    SuspicionBook.Moment before = sample.before;
     Heartbeat since = new Heartbeat(0, 0, before.verified());
-    ReadDoubt doubt = new ReadDoubt(WrongReads.one(null, read), since, now, receipt, usual);
+    ReadDoubt doubt = new ReadDoubt(WrongReads.one(null, sample.read), since, now, sample.receipt, sample.usual);
     long afterTheRead = now.ordinal() + BalanceChanges.HEARTBEATS_AHEAD;
     Question question =
         new Question.NextHeartbeat(promised ? doubt : doubt.withoutProof(), afterTheRead);

@@ -70,6 +70,7 @@ final class FreshReads {
       return;
     }
     readAt = loop.nanoTime();
+    long sentAt = readAt;
     SuspicionBook.Moment before = balances.now();
     long[] keys = writes.stream().mapToLong(Write::key).toArray();
     loop.when(
@@ -77,13 +78,13 @@ final class FreshReads {
         (read, failure) -> {
           if (failure == null && read.size() == keys.length) {
             receipts.accept(keys, read);
-            judge(batch, writes, read, before);
+            judge(batch, writes, read, before, sentAt);
           }
         });
   }
 
   private void judge(
-      Transactions batch, List<Write> writes, LatestRows read, SuspicionBook.Moment before) {
+      Transactions batch, List<Write> writes, LatestRows read, SuspicionBook.Moment before, long sentAt) {
     for (int row = 0; row < writes.size(); row++) {
       Write write = writes.get(row);
       if (lacks(batch, write, read, row)) {
@@ -99,7 +100,7 @@ final class FreshReads {
                 0,
                 Text.of(read.values(), row),
                 Text.of(batch.values(), write.index()));
-        balances.lackedALeg(before, old, new ReadDoubt.Slot(write.slot(), write.reached()));
+        balances.lackedALeg(before, old, new ReadDoubt.Slot(write.slot(), write.reached()), sentAt);
       }
     }
   }

@@ -97,7 +97,7 @@ final class OrderedReads {
    * @param waiting what is left to do once it is known whether the copy has lived on
    */
   private record Read(
-      List<Asked> asked, List<StaleLegs.Stale> stale, Rows rows, long at, List<Runnable> waiting) {}
+      List<Asked> asked, List<StaleLegs.Stale> stale, long askedAt, Rows rows, long at, List<Runnable> waiting) {}
 
   private final CopyCalls copy;
   private final long total;
@@ -154,9 +154,10 @@ final class OrderedReads {
     lives.read(
         () -> {
           List<Asked> asked = toAsk();
+          long askedAt = loop.nanoTime();
           return copy.readNow(keys(asked, stale))
               .thenApplyAsync(
-                  rows -> seen(new Read(asked, stale, rows, loop.nanoTime(), new ArrayList<>())),
+                  rows -> seen(new Read(asked, stale, askedAt, rows, loop.nanoTime(), new ArrayList<>())),
                   loop);
         });
   }
@@ -362,13 +363,14 @@ final class OrderedReads {
       }
       long got = Decimal.read(rows.values(), row++);
       boolean third = got != one.leg.before();
+      Heartbeat since = one.watched.batch.since;
       if (got != one.leg.after()
           && got != Decimal.MALFORMED
           && reached(rows, i) >= one.reached
-          && (!third || thirds++ < FEW_ROWS)) {
+          && (!third || (StaleLegs.isRecent(since, heartbeat(rows), read.at - read.askedAt) && thirds++ < FEW_ROWS))) {
         StaleLegs.Stale stale =
             new StaleLegs.Stale(
-                one.leg, got, one.watched.batch.since, heartbeat(rows), rows.version(), read.at);
+                one.leg, got, since, heartbeat(rows), rows.version(), read.at);
         legs.save(stale, lives);
         read.waiting.add(() -> legs.follow(stale));
         if (!third) {

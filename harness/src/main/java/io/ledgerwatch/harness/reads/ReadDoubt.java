@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param since a heartbeat that some copy showed before the transfer was sent
  * @param until one that this copy showed after the reads, in the same life
  * @param receipt that of the transfer, if the reads had it and lacked a leg
- * @param usual whether a sound store gives such reads all the time, so that they bar nothing once
- *     the history to check them against is gone
+ * @param usual whether a sound store gives such reads all the time, so that a heartbeat which a
+ *     failover dropped is enough to explain them
  * @param unprovable whether an unreported restart may explain them, so that they can only be
  *     cleared
  * @param shownIn the copy's state when it showed {@code until}, if it tells when it goes back

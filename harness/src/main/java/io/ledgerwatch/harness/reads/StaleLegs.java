@@ -32,6 +32,15 @@ final class StaleLegs {
 
   private static final long THIRD_KEPT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /**
+   * The audit keeps verified history for only some seconds, unless a suspicion needs it. So a reader
+   * that stands still for this long raises none of what it saw before.
+   */
+  private static final long STANDSTILL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** For the same reason, a third balance is taken only within so many heartbeats of its leg. */
+  private static final int RECENT_HEARTBEATS = 8;
+
   /** All worker nodes together sample a third balance of one copy this often. */
   private static final long SAMPLE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -50,6 +59,7 @@ final class StaleLegs {
     private final Heartbeat since;
     private final long firstAt;
     private long lastAt;
+    private long readAt;
     private long shown;
     private long position;
     private int reads = 1;
@@ -66,6 +76,7 @@ final class StaleLegs {
       this.shown = shown.ordinal();
       firstAt = at;
       lastAt = at;
+      readAt = at;
     }
 
     boolean isAThirdBalance() {
@@ -96,6 +107,11 @@ final class StaleLegs {
     this.book = book;
   }
 
+  /** Whether the audit can judge a third balance, from a read that took so long. */
+  static boolean isRecent(Heartbeat since, Heartbeat shown, long nanos) {
+    return nanos < STANDSTILL_NANOS && shown.ordinal() - since.ordinal() <= RECENT_HEARTBEATS;
+  }
+
   /** Saves what the leader needs to judge the read, should this node not get to the end. */
   void save(Stale one, Lives<?> lives) {
     one.state = lives.state();
@@ -118,7 +134,6 @@ final class StaleLegs {
 
   private boolean takesASample() {
     if (copy.readsThePast() || loop.nanoTime() - sampleDueAt < 0) {
-
       return false;
     }
     sampleDueAt = loop.nanoTime() + ownGapNanos;
@@ -159,7 +174,12 @@ final class StaleLegs {
     for (int i = 0; i < asked.size(); i++) {
       Stale one = asked.get(i);
       long balance = Decimal.read(rows.values(), first + i);
-      if (balance == one.got && !one.healed) {
+      boolean stoodStill = loop.nanoTime() - one.readAt > STANDSTILL_NANOS;
+      one.readAt = at;
+      if (stoodStill && (one.saved == null ? one.isAThirdBalance() : one.hasTokens())) {
+        // The leader asks about one that is saved.
+        followed.remove(one);
+      } else if (balance == one.got && !one.healed) {
         one.reads++;
         one.lastAt = at;
         one.position = rows.version();

@@ -29,6 +29,12 @@ public record Suspicions(Map<String, Long> raised, List<Suspicion> open)
     implements Part<Suspicions> {
   public static final Suspicions NONE = new Suspicions(new TreeMap<>(), List.of());
 
+  /**
+   * Raises none. It tells the audit that workers sample reads which name no copy or position, and
+   * which it must judge by history even if every copy reads the past.
+   */
+  static final Suspicions UNPLACED = new Suspicions(Map.of("unplaced reads", 0L), List.of());
+
   private static final Comparator<Suspicion> FURTHER =
       Comparator.comparingLong(Suspicion::progress).thenComparing(Suspicion::toString);
 
@@ -65,6 +71,10 @@ public record Suspicions(Map<String, Long> raised, List<Suspicion> open)
                     && one.stage() instanceof Suspicion.OfARead stage
                     && stage.read().got() == null
                     && Text.isAccount(stage.read().key()));
+  }
+
+  public boolean expectUnplacedReads() {
+    return raised.keySet().containsAll(UNPLACED.raised.keySet());
   }
 
   /** All that is known of some origins. */

@@ -43,12 +43,16 @@ class DoubtAuditTest {
   private static final long SLOT = Streams.slotKey(Streams.id(0, 1), 0, 8);
 
   private final Changes history = new Changes(4);
+  private final Changes peers = new Changes(4);
   private final Changes earlier = new Changes(4);
   private KeptPast inherited = KeptPast.NONE;
   private boolean mayBeStale;
   private boolean usual = true;
   private boolean copyAnswers = true;
   private boolean hasALaterGap;
+  private boolean sampled;
+  private boolean servesHistory = true;
+  private boolean hasAPeer;
   private Heartbeat shown = new Heartbeat(2, 2, 2);
   private CopyState state = CopyState.UNKNOWN;
 
@@ -86,7 +90,11 @@ class DoubtAuditTest {
   }
 
   private void change(long version, long key, String before, String after) {
-    history.add(
+    change(history, version, key, before, after);
+  }
+
+  private static void change(Changes of, long version, long key, String before, String after) {
+    of.add(
         version, key, before == null ? null : before.getBytes(US_ASCII), after.getBytes(US_ASCII));
   }
 
@@ -95,6 +103,36 @@ class DoubtAuditTest {
     change(8, 1, "998", "999");
 
     assertThat(open()).singleElement().matches(one -> one.stage() instanceof ReadDoubt);
+  }
+
+  @Test
+  void aSampledBalanceStaysInDoubtIfItsTransferIsBeforeTheHistoryThatIsLeft() {
+    sampled = true;
+
+    aDoubtStaysOpenIfItsTransferIsBeforeTheHistoryThatIsLeft();
+  }
+
+  @Test
+  void aSampledBalanceStaysInDoubtHoweverOftenItsHistoryIsAskedForInVain() {
+    sampled = true;
+    servesHistory = false;
+
+    assertThat(open()).singleElement().matches(one -> one.stage() instanceof ReadDoubt);
+  }
+
+  @Test
+  void anotherMembersHistoryClearsAReadThatItsOwnCopyCannotAndNeverConvictsIt() {
+    hasAPeer = true;
+    servesHistory = false;
+    change(peers, 5, 1, "997", "998");
+    change(peers, 5, SLOT, null, "0 2 1 1");
+    assertThat(open()).singleElement().matches(one -> one.stage() instanceof ReadDoubt);
+
+    change(peers, 6, 1, "998", "997");
+    assertThat(open()).isEmpty();
+
+    mayBeStale = true;
+    assertThat(open()).as("a balance with no receipt beside it").isEmpty();
   }
 
   @Test
@@ -145,9 +183,6 @@ class DoubtAuditTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a usual doubt is cleared if the history of its moment is gone",
-      failsWith = "the balance that nobody could look up")
   void aBalanceStaysInDoubtIfThatHistoryWasNotKept() {
     shown = new Heartbeat(1, 1, 1);
     mayBeStale = true;
@@ -184,6 +219,16 @@ class DoubtAuditTest {
     return !open.isEmpty();
   }
 
+  private CompletableFuture<Capture> captured(List<Piece> pieces) {
+    if (pieces.isEmpty()) {
+      return completedFuture(new Capture(List.of(), List.of()));
+    }
+    boolean own = pieces.get(0).copy().equals("a");
+    return own && !servesHistory
+        ? CompletableFuture.failedFuture(new StoreException(StoreException.Kind.COLLECTED, "gone"))
+        : completedFuture(new Capture(List.of(), List.of(own ? history : peers)));
+  }
+
   /** The first question for the history fails. */
   private List<Suspicion> open() {
     World world = new World(1);
@@ -193,7 +238,8 @@ class DoubtAuditTest {
     Setting setting = new Setting(new Bank(7, 3, 3000, 0, 5), List.of("a"), false, true);
     FactKeeper keeper = new FactKeeper(node, setting, shelf, Clock.systemUTC());
     Layout layout = mock(Layout.class);
-    when(layout.listsCommits("a")).thenReturn(true);
+    when(layout.listsCommits(any())).thenReturn(true);
+    when(layout.members()).thenReturn(hasAPeer ? List.of("a", "b") : List.of("a"));
     when(layout.kind("a")).thenReturn(CopyKind.MEMBER);
     Auditors auditors = mock(Auditors.class);
     when(auditors.layout()).thenReturn(layout);
@@ -201,14 +247,7 @@ class DoubtAuditTest {
         .thenReturn(
             CompletableFuture.failedFuture(
                 new StoreException(StoreException.Kind.UNAVAILABLE, "away")))
-        .then(
-            call ->
-                completedFuture(
-                    new Capture(
-                        List.of(),
-                        call.<List<Piece>>getArgument(0).isEmpty()
-                            ? List.of()
-                            : List.of(history))));
+        .then(call -> captured(call.getArgument(0)));
     when(auditors.state("a"))
         .thenReturn(
             copyAnswers
@@ -223,6 +262,8 @@ class DoubtAuditTest {
     Window end = new Window(new Heartbeat(2, 2, 2), 0, 2, true);
     end.histories.put(
         "a", new TalliedRead(List.of(Piece.history("a", KeyRange.ALL, 2, 9)), PieceTally.ZERO));
+    end.histories.put(
+        "b", new TalliedRead(List.of(Piece.history("b", KeyRange.ALL, 2, 9)), PieceTally.ZERO));
     Windows windows = mock(Windows.class);
     when(windows.verified()).thenReturn(start, end);
 
@@ -236,7 +277,7 @@ class DoubtAuditTest {
     WrongReads.Row row = new WrongReads.Row(WrongReads.How.RECEIPT, 1, 0, "997", "998");
     WrongReads reads = new WrongReads("a", 1, 0, List.of(row));
     ReadDoubt doubt =
-        new ReadDoubt(reads, end.heartbeat, shown, new ReadDoubt.Slot(SLOT, 1), false).in(state);
+        new ReadDoubt(reads, end.heartbeat, shown, new ReadDoubt.Slot(SLOT, 1), sampled).in(state);
     keeper.learn(
         Facts.of(
             Suspicions.NONE.with(

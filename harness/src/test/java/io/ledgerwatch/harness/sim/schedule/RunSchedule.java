@@ -244,8 +244,12 @@ public abstract class RunSchedule extends Schedule {
     return spec.workerNodes().stream().anyMatch(forgotten::contains);
   }
 
+  /** The reads that were sampled in such a stretch cannot be judged either. */
   private boolean lacksOnlyWhatNoMemberKept(RunState report) {
-    List<Reason> reasons = report.ending().reasons();
+    List<Reason> reasons =
+        report.ending().reasons().stream()
+            .filter(one -> one.code() != ReasonCode.UNSETTLED_READ)
+            .toList();
     return wereReseededTogether()
         && !reasons.isEmpty()
         && reasons.stream()
