@@ -39,7 +39,7 @@ public final class Unverified {
   private final Set<TransferId> toldLate;
   private final List<Logged> passed;
 
-  private Unverified(
+  Unverified(
       Workload workload,
       int slots,
       Join.State verified,
@@ -135,9 +135,16 @@ public final class Unverified {
     return IntentLogReader.Outcomes.isAborted(one.state) ? beyond == 1 : beyond > 0;
   }
 
-  /** False if the log is too far behind: a slot has moved on, and its outcome is open. */
+  /**
+   * False if the log is too far behind: a slot has moved on, and its outcome is open. So it is if a
+   * slot holds a transfer that the log lacks, as when the log's disks have gone back.
+   */
   public boolean canTell(Present copy) {
-    return all()
+    Map<Long, Long> ends = floors(verified);
+    page.streams().forEach(one -> ends.merge(one.stream(), one.first() + one.states().length, Math::max));
+    return copy.reached().entrySet().stream()
+            .allMatch(slot -> slot.getValue() <= ends.getOrDefault(Streams.ofSlotKey(slot.getKey()), 0L))
+        && all()
         .filter(one -> one.state == IntentLogReader.Outcomes.OPEN)
         .noneMatch(one -> copy.reached(one.id, slots) > one.id.sequence() + 1);
   }
