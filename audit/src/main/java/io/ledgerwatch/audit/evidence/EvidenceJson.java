@@ -47,6 +47,7 @@ public final class EvidenceJson {
           .add(RowExhibit.class, "unlisted", null)
           .add(Exhibit.Slot.class, "wentBack", false)
           .add(Exhibit.Slot.class, "mayHaveTakenItAlone", false)
+          .add(StepExhibit.class, "afterAGap", false)
           .add(StepExhibit.class, "held", null)
           .add(PlacementExhibit.Write.class, "after", null)
           .add(PlacementExhibit.Write.class, "own", null)

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param held what reads gave for the rows {@link #writtenOnlyByPeers}. Null for a borrower, whose
  *     history leaves a write out only after such a read, for a silent member whose history lists
  *     every write, and if an older release stored it
+ * @param afterAGap whether the copy went unread for a time since its rows were last verified
  */
 public record StepExhibit(
     String copy,
@@ -26,7 +27,8 @@ public record StepExhibit(
     List<Change> changes,
     List<Peer> peers,
     List<Transfer> logged,
-    @Nullable List<Change> held)
+    @Nullable List<Change> held,
+    boolean afterAGap)
     implements Exhibit {
   /** One for which no row has been asked. */
   public StepExhibit(
@@ -38,12 +40,16 @@ public record StepExhibit(
       List<Change> changes,
       List<Peer> peers,
       List<Transfer> logged) {
-    this(copy, grain, position, commit, keys, changes, peers, logged, null);
+    this(copy, grain, position, commit, keys, changes, peers, logged, null, false);
   }
 
   /** The same, with the answers that came when those rows were read. */
   public StepExhibit holding(List<Change> rows) {
-    return new StepExhibit(copy, grain, position, commit, keys, changes, peers, logged, rows);
+    return new StepExhibit(copy, grain, position, commit, keys, changes, peers, logged, rows, afterAGap);
+  }
+
+  public StepExhibit followingAGap() {
+    return new StepExhibit(copy, grain, position, commit, keys, changes, peers, logged, held, true);
   }
 
   /** The accounts that another copy wrote in a commit which this one has too, and it did not. */

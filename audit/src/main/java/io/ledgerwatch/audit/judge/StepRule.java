@@ -123,12 +123,15 @@ final class StepRule {
                           && !Objects.equals(peer.change().after(), first.left()));
       if (wrong.size() == 1 && kind == Kind.WRONG_AMOUNT && alone) {
         String remark =
-            "Without row history, that cannot be told from a wrong write at that version.";
+            "Without row history, that cannot be told from a wrong write at that version."
+                + (step.afterAGap()
+                    ? " The copy went unread for a time, so the row may have been wrong before."
+                    : "");
         return List.of(
             Anomaly.between(
                 Kind.DAMAGED_ROW,
                 step.copy(),
-                step.position() - 1,
+                step.afterAGap() ? 0 : step.position() - 1,
                 step.position(),
                 accounts,
                 remark));

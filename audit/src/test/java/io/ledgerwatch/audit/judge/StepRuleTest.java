@@ -216,6 +216,14 @@ class StepRuleTest {
   }
 
   @Test
+  void afterAGapSuchARowMayHaveBeenWrongLongBeforeTheCommitThatHealedIt() {
+    StepExhibit healed =
+        (StepExhibit) beside(Grain.READS, row(2, "100", "98"), RECEIPT, DEBIT, row(2, "1100", "105"));
+
+    assertThat(ruling(healed.followingAGap())).isEqualTo("DAMAGED_ROW [b] UNPROVEN - (0,50]");
+  }
+
+  @Test
   void aWindowGivesBoundsAndNoneForASlot() {
     assertThat(ruling(step(row(SLOT, null, "x")))).isEqualTo("MALFORMED_ROW [b] OWN 50 (49,50]");
     assertThat(ruling(window(DEBIT))).isEqualTo("STRAY_WRITE [b] UNPROVEN - (40,50]");

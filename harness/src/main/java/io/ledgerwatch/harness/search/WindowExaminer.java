@@ -289,6 +289,16 @@ final class WindowExaminer {
         slowWork);
   }
 
+  /** Reads show a wrong row only once it changes, and a gap can hide when it went wrong. */
+  private Exhibit withItsGap(Exhibit exhibit, Window end) {
+    Windows windows = audit.windows();
+    return exhibit instanceof StepExhibit step
+            && step.grain() == StepExhibit.Grain.READS
+            && windows.between(windows.verified(), end, step.copy()).isGap()
+        ? step.followingAGap()
+        : exhibit;
+  }
+
   /** Adds what the log and the copies can say of it, and files that. It starts on any thread. */
   private CompletableFuture<Boolean> explain(
       Window start, Window end, Found found, Window.Failure failure) {
@@ -325,6 +335,7 @@ final class WindowExaminer {
               List<Exhibit> faulty =
                   Stream.concat(
                           renumbered.upToASecondSlip(all).stream(), extended(search, found.known))
+                      .map(exhibit -> withItsGap(exhibit, end))
                       .filter(exhibit -> !judge.anomalies(exhibit).isEmpty())
                       .toList();
               return askAgain(start, end, sides, found.versions, faulty)
