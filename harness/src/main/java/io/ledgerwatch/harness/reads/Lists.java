@@ -135,7 +135,8 @@ final class Lists {
     return receipt == null || receipt.fences() ? null : receipt;
   }
 
-  /** Transfers that commit as a group may share an account's change, or cancel it out. */
+  /** Transfers that commit as a group may share an account's change, or cancel it out. A ledger
+   * may write the balance that a row has already, as to lock it for a repeat. */
   private static final class ListedCommit {
     private final Set<Long> changed = new HashSet<>();
     private final Map<Long, Long> legs = new HashMap<>();
@@ -144,7 +145,8 @@ final class Lists {
       Receipt receipt = transfer(page, i);
       if (receipt != null) {
         receipt.forEachLeg((account, by) -> legs.merge(account, by, Long::sum));
-      } else if (Keys.table(page.keys().get(i)) == Keys.ACCOUNTS) {
+      } else if (Keys.table(page.keys().get(i)) == Keys.ACCOUNTS
+          && !page.before().same(i, page.after(), i)) {
         changed.add(page.keys().get(i));
       }
     }

@@ -86,10 +86,9 @@ class PaymentSimulationTest {
   }
 
   @Test
-  @KnownIssue(value = "the cause is not known", failsWith = "(?s)no pass.*history-lost")
-  void aSoundStorePassesThoughEveryCopysHistoryIsReplacedEarlyOn() {
+  void aRepeatsListIsNotLeftInDoubtIfItsHistoryGoesBeforeItIsAskedForAgain() {
     Schedules.requireStillHold(
-        seed -> new SoundSchedule(seed, PaymentSimulationTest::checked).hurrying(), 4);
+        seed -> new SoundSchedule(seed, PaymentSimulationTest::checked).hurrying(), 4, 66, 75);
   }
 
   @Test
