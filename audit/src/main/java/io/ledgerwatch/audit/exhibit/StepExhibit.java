@@ -45,7 +45,8 @@ public record StepExhibit(
 
   /** The same, with the answers that came when those rows were read. */
   public StepExhibit holding(List<Change> rows) {
-    return new StepExhibit(copy, grain, position, commit, keys, changes, peers, logged, rows, afterAGap);
+    return new StepExhibit(
+        copy, grain, position, commit, keys, changes, peers, logged, rows, afterAGap);
   }
 
   public StepExhibit followingAGap() {

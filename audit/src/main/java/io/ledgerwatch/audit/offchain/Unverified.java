@@ -141,12 +141,14 @@ public final class Unverified {
    */
   public boolean canTell(Present copy) {
     Map<Long, Long> ends = floors(verified);
-    page.streams().forEach(one -> ends.merge(one.stream(), one.first() + one.states().length, Math::max));
+    page.streams()
+        .forEach(one -> ends.merge(one.stream(), one.first() + one.states().length, Math::max));
     return copy.reached().entrySet().stream()
-            .allMatch(slot -> slot.getValue() <= ends.getOrDefault(Streams.ofSlotKey(slot.getKey()), 0L))
+            .allMatch(
+                slot -> slot.getValue() <= ends.getOrDefault(Streams.ofSlotKey(slot.getKey()), 0L))
         && all()
-        .filter(one -> one.state == IntentLogReader.Outcomes.OPEN)
-        .noneMatch(one -> copy.reached(one.id, slots) > one.id.sequence() + 1);
+            .filter(one -> one.state == IntentLogReader.Outcomes.OPEN)
+            .noneMatch(one -> copy.reached(one.id, slots) > one.id.sequence() + 1);
   }
 
   /** Those that had no reply, and were settled as aborted. */

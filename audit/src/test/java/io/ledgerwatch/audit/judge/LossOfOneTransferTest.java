@@ -82,13 +82,13 @@ class LossOfOneTransferTest {
 
   private static Exhibit lossBeside(Exhibit.Slot keeper) {
     return new LossExhibit(
-            null,
-            TOLD,
-            181,
-            150,
-            190,
-            new Finding.Lost(1, 5, true),
-            List.of(new Exhibit.Slot("a", true, null), keeper));
+        null,
+        TOLD,
+        181,
+        150,
+        190,
+        new Finding.Lost(1, 5, true),
+        List.of(new Exhibit.Slot("a", true, null), keeper));
   }
 
   private static List<Exhibit> leftBeside(Exhibit.Slot keeper, List<Exhibit> others) {

@@ -218,7 +218,8 @@ class StepRuleTest {
   @Test
   void afterAGapSuchARowMayHaveBeenWrongLongBeforeTheCommitThatHealedIt() {
     StepExhibit healed =
-        (StepExhibit) beside(Grain.READS, row(2, "100", "98"), RECEIPT, DEBIT, row(2, "1100", "105"));
+        (StepExhibit)
+            beside(Grain.READS, row(2, "100", "98"), RECEIPT, DEBIT, row(2, "1100", "105"));
 
     assertThat(ruling(healed.followingAGap())).isEqualTo("DAMAGED_ROW [b] UNPROVEN - (0,50]");
   }

@@ -143,13 +143,12 @@ final class DoubtAudit {
   }
 
   /**
-   * The verified window, or the one that was verified when a read came under a suspicion
-   * that is still open. That read may be stale, so the oldest history may be what clears it.
+   * The verified window, or the one that was verified when a read came under a suspicion that is
+   * still open. That read may be stale, so the oldest history may be what clears it.
    */
   private long awaitedWindow() {
     long verified = windows.verified().ordinal();
-    List<String> open =
-        known().open().stream().map(Suspicion::name).toList();
+    List<String> open = known().open().stream().map(Suspicion::name).toList();
     verifiedWhenHeard.keySet().retainAll(Set.copyOf(open));
     open.forEach(name -> verifiedWhenHeard.putIfAbsent(name, verified));
     return verifiedWhenHeard.values().stream()
@@ -169,7 +168,8 @@ final class DoubtAudit {
   /** The history that the store must keep, if reads of some copy can be judged by nothing else. */
   Optional<KeptPast> keptPast() {
     Layout layout = auditors.layout();
-    if (layout.copies().stream().allMatch(copy -> layout.kind(copy).oldReads()) && !known().expectUnplacedReads()) {
+    if (layout.copies().stream().allMatch(copy -> layout.kind(copy).oldReads())
+        && !known().expectUnplacedReads()) {
       return Optional.empty();
     }
     Window verified = windows.verified();
@@ -274,11 +274,15 @@ final class DoubtAudit {
       clear(one);
       return;
     }
-    String witness = witnesses.get(one.tries++ % witnesses.size());
-    long through = checked.applyAsLong(witness);
+    String witness = witnesses.get(one.tries % witnesses.size());
+    // A failover may have taken back the heartbeat that was shown before the transfer, and seldom
+    // more. So every second round reads all that is kept.
+    long after = one.tries++ / witnesses.size() % 2 == 0 ? one.doubt.since().ordinal() - 1 : 0;
+    long through = beforeALaterGap(one, witness, checked.applyAsLong(witness));
+    List<Piece> pieces = history(witness, Math.min(after, through), through);
     one.state = State.ASKING;
     loop.when(
-        one.isOfALeg() ? readForALeg(one, witness, through) : readForABalance(one, witness, through),
+        one.isOfALeg() ? readForALeg(one, witness, pieces) : readForABalance(one, witness, pieces),
         (shown, failure) -> {
           boolean wrong = shown == Shown.WRONG && witness.equals(one.copy());
           one.state = wrong ? State.WRONG : State.NEW;
@@ -299,8 +303,7 @@ final class DoubtAudit {
         .orElse(checked);
   }
 
-  private CompletableFuture<Shown> readForALeg(Case one, String copy, long checked) {
-    List<Piece> pieces = history(one, copy, beforeALaterGap(one, copy, checked));
+  private CompletableFuture<Shown> readForALeg(Case one, String copy, List<Piece> pieces) {
     KeyRange account = KeyRange.single(one.doubt.read().key());
     KeyRange slot = KeyRange.single(Objects.requireNonNull(one.doubt.receipt()).key());
     long end = ownPositionAfter(one, copy);
@@ -308,17 +311,19 @@ final class DoubtAudit {
         .thenApply(
             histories ->
                 judge(
-                    one, histories.get(0).changesIn(account), histories.get(1).changesIn(slot), end));
+                    one,
+                    histories.get(0).changesIn(account),
+                    histories.get(1).changesIn(slot),
+                    end));
   }
 
   /**
    * Any history that has the balance clears the read. Only one that reaches back to before the read
    * can prove it wrong, and only if the store promises fresh reads.
    */
-  private CompletableFuture<Shown> readForABalance(Case one, String copy, long checked) {
+  private CompletableFuture<Shown> readForABalance(Case one, String copy, List<Piece> all) {
     // The floor is a position of the doubted copy, which another may not share.
     long before = copy.equals(one.copy()) ? one.doubt.since().floor() : 0;
-    List<Piece> all = history(one, copy, beforeALaterGap(one, copy, checked));
     List<Piece> pieces = all.stream().filter(piece -> piece.through() > before).toList();
     long start = pieces.isEmpty() ? before : pieces.get(0).after();
     boolean proves = !one.doubt.unprovable() && !pieces.isEmpty() && start <= before;
@@ -338,7 +343,8 @@ final class DoubtAudit {
    * A balance that may be stale can be older than the heartbeat beside it, as from a cache. So all
    * earlier history is read that the auditors or the copy still have.
    */
-  private CompletableFuture<Boolean> heldEarlier(Case one, String copy, List<Piece> kept, long before) {
+  private CompletableFuture<Boolean> heldEarlier(
+      Case one, String copy, List<Piece> kept, long before) {
     KeyRange account = KeyRange.single(one.doubt.read().key());
     List<CompletableFuture<Boolean>> looks = new ArrayList<>();
     kept.stream()
@@ -370,15 +376,7 @@ final class DoubtAudit {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /**
-   * The copy's history from before the doubt's transfer through a window, or as much of its end as
-   * is known in one piece. A failover may have taken back the heartbeat that was shown before the
-   * transfer, but not the one before that.
-   */
-  private List<Piece> history(Case one, String copy, long through) {
-    return history(copy, Math.min(one.doubt.since().ordinal() - 1, through), through);
-  }
-
+  /** A copy's history between two windows, or as much of its end as is known in one piece. */
   private List<Piece> history(String copy, long after, long through) {
     List<Piece> pieces = new ArrayList<>();
     long start = inherited.positions().getOrDefault(copy, Long.MAX_VALUE);

@@ -202,7 +202,8 @@ final class FreshBalances {
   private void raise(Sample sample, Heartbeat now) {
     SuspicionBook.Moment before = sample.before;
     Heartbeat since = new Heartbeat(0, 0, before.verified());
-    ReadDoubt doubt = new ReadDoubt(WrongReads.one(null, sample.read), since, now, sample.receipt, sample.usual);
+    ReadDoubt doubt =
+        new ReadDoubt(WrongReads.one(null, sample.read), since, now, sample.receipt, sample.usual);
     long afterTheRead = now.ordinal() + BalanceChanges.HEARTBEATS_AHEAD;
     Question question =
         new Question.NextHeartbeat(promised ? doubt : doubt.withoutProof(), afterTheRead);

@@ -84,7 +84,11 @@ final class FreshReads {
   }
 
   private void judge(
-      Transactions batch, List<Write> writes, LatestRows read, SuspicionBook.Moment before, long sentAt) {
+      Transactions batch,
+      List<Write> writes,
+      LatestRows read,
+      SuspicionBook.Moment before,
+      long sentAt) {
     for (int row = 0; row < writes.size(); row++) {
       Write write = writes.get(row);
       if (lacks(batch, write, read, row)) {

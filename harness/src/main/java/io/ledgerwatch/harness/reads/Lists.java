@@ -135,8 +135,10 @@ final class Lists {
     return receipt == null || receipt.fences() ? null : receipt;
   }
 
-  /** Transfers that commit as a group may share an account's change, or cancel it out. A ledger
-   * may write the balance that a row has already, as to lock it for a repeat. */
+  /**
+   * Transfers that commit as a group may share an account's change, or cancel it out. A ledger may
+   * write the balance that a row has already, as to lock it for a repeat.
+   */
   private static final class ListedCommit {
     private final Set<Long> changed = new HashSet<>();
     private final Map<Long, Long> legs = new HashMap<>();

@@ -97,7 +97,12 @@ final class OrderedReads {
    * @param waiting what is left to do once it is known whether the copy has lived on
    */
   private record Read(
-      List<Asked> asked, List<StaleLegs.Stale> stale, long askedAt, Rows rows, long at, List<Runnable> waiting) {}
+      List<Asked> asked,
+      List<StaleLegs.Stale> stale,
+      long askedAt,
+      Rows rows,
+      long at,
+      List<Runnable> waiting) {}
 
   private final CopyCalls copy;
   private final long total;
@@ -157,7 +162,10 @@ final class OrderedReads {
           long askedAt = loop.nanoTime();
           return copy.readNow(keys(asked, stale))
               .thenApplyAsync(
-                  rows -> seen(new Read(asked, stale, askedAt, rows, loop.nanoTime(), new ArrayList<>())),
+                  rows ->
+                      seen(
+                          new Read(
+                              asked, stale, askedAt, rows, loop.nanoTime(), new ArrayList<>())),
                   loop);
         });
   }
@@ -367,10 +375,11 @@ final class OrderedReads {
       if (got != one.leg.after()
           && got != Decimal.MALFORMED
           && reached(rows, i) >= one.reached
-          && (!third || (StaleLegs.isRecent(since, heartbeat(rows), read.at - read.askedAt) && thirds++ < FEW_ROWS))) {
+          && (!third
+              || (StaleLegs.isRecent(since, heartbeat(rows), read.at - read.askedAt)
+                  && thirds++ < FEW_ROWS))) {
         StaleLegs.Stale stale =
-            new StaleLegs.Stale(
-                one.leg, got, since, heartbeat(rows), rows.version(), read.at);
+            new StaleLegs.Stale(one.leg, got, since, heartbeat(rows), rows.version(), read.at);
         legs.save(stale, lives);
         read.waiting.add(() -> legs.follow(stale));
         if (!third) {

@@ -33,8 +33,8 @@ final class StaleLegs {
   private static final long THIRD_KEPT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /**
-   * The audit keeps verified history for only some seconds, unless a suspicion needs it. So a reader
-   * that stands still for this long raises none of what it saw before.
+   * The audit keeps verified history for only some seconds, unless a suspicion needs it. So a
+   * reader that stands still for this long raises none of what it saw before.
    */
   private static final long STANDSTILL_NANOS = TimeUnit.SECONDS.toNanos(2);
 

@@ -20,8 +20,8 @@ import java.util.Arrays;
  * one is chained to the earlier, or else left out. The first such transfer in each round is sent
  * unchained, so that it conflicts: at a low rate rounds seldom overlap, and the store would then
  * never have a conflict to get wrong. In a {@link Sharing#RACING racing} round the two also meet in
- * time. Operations on a hold that were drawn as rivals are unchained
- * too, and the first few of a round are sent in a call each, so that they race in the store.
+ * time. Operations on a hold that were drawn as rivals are unchained too, and the first few of a
+ * round are sent in a call each, so that they race in the store.
  */
 final class RowBatch extends Batch {
   private final Bank bank;

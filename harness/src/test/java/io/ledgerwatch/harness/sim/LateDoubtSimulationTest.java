@@ -3,18 +3,20 @@ package io.ledgerwatch.harness.sim;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Store;
-import io.ledgerwatch.harness.sim.engine.SimNode;
-import java.util.concurrent.CompletableFuture;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.engine.SimLauncher;
+import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.schedule.SoundSchedule;
 import io.ledgerwatch.harness.sim.store.Mode;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** In a busy bank some sampled reads always wait for the audit, which must not lose their history. */
+/**
+ * In a busy bank some sampled reads always wait for the audit, which must not lose their history.
+ */
 class LateDoubtSimulationTest {
   @Test
   void aSoundRunPassesThoughAWorkerStandsStillForLongWithSamplesInHand() {
@@ -54,7 +56,9 @@ class LateDoubtSimulationTest {
       super.plan();
       new SimLauncher(this);
       underLoad(
-          2000, 5000, () -> faults.pause(oneOf(spec.workerNodes()), world.nanosBetween(8000, 18_000)));
+          2000,
+          5000,
+          () -> faults.pause(oneOf(spec.workerNodes()), world.nanosBetween(8000, 18_000)));
     }
   }
 }

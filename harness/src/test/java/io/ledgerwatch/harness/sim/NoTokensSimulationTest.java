@@ -11,6 +11,7 @@ import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.schedule.SoundSchedule;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.testing.KnownIssue;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -33,7 +34,9 @@ class NoTokensSimulationTest {
       value = "only the lead auditor's memory has the fenced transfers that the log has dropped",
       failsWith = "(?s)no pass.*unsettled-read, text=A read of primary gave")
   void andTheLeadAuditorChangesMeanwhile() {
-    Schedules.requireStillHold(seed -> withAPausedAuditor(seed, true), 100);
+    // About one schedule in seven meets it.
+    Schedules.requireStillHold(
+        seed -> withAPausedAuditor(seed, true), LongStream.range(100, 125).toArray());
   }
 
   private static Schedule withAPausedAuditor(long seed, boolean newLeader) {

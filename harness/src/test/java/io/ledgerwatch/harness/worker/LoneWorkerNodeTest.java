@@ -66,7 +66,8 @@ class LoneWorkerNodeTest {
     return new ForwardingStore(store.connect(node)) {
       @Override
       public CompletableFuture<Commits> commit(Transactions batch) {
-        List<Long> rows = IntStream.range(0, batch.endWrite(0)).mapToObj(batch.keys()::get).toList();
+        List<Long> rows =
+            IntStream.range(0, batch.endWrite(0)).mapToObj(batch.keys()::get).toList();
         races += beginning.stream().allMatch(other -> Collections.disjoint(other, rows)) ? 0 : 1;
         beginning.add(rows);
         return Futures.after(node, Duration.ofMillis(1))
