@@ -46,6 +46,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Cheaper reading](cheaper-reading.md) | What each change to the readers and to listing history gained. | |
 | [Own rows, and one tally](own-rows-and-one-tally.md) | What sending a shard only its rows, and tallying equal histories once, gained. | |
 | [The path of a row](path-of-a-row.md) | Text is parsed once or not at all, equal answers are tallied once, and twice as much is in flight. | |
+| [Fences at top speed](fences-at-top-speed.md) | A fence is dated by the poll that told of it, so the batches of an outage share one heartbeat. | |
 
 ## Workers and the intent log
 
