@@ -32,8 +32,37 @@ The file that fills a disk is deleted as soon as it is opened. Its room comes ba
 
 The first guard accepted a folder if it was the working folder of one of the member's processes. Its test then had its own folder wiped, because the lab had started etcd from there. A server inherits its working folder and its output, so neither counts now. The member must have opened a file there itself, and its user must own everything in the folder.
 
-## Left out
+## A slow link
 
-The kernel that the tests ran on has no `netem`, so a slow link could not be tested and is not built in. A clock cannot be shifted for a running server alone.
+The kernel that the tests ran on has no `netem`: `tc qdisc add dev lo root netem` in a new namespace answers "Specified qdisc kind is unknown". It lacks nft's `queue` too.
 
-A ring of majorities needs four members. With three, each member's two neighbours are everybody.
+| option | verdict |
+|---|---|
+| `netem` | It could not be tested. It also replaces the device's queueing discipline, which cannot always be put back as it was. |
+| `tbf` or `htb` | They limit a rate, and add no fixed delay. |
+| A relay, with `dnat` | It would catch only new connections. |
+| iptables' `NFQUEUE`, set with `iptables` | The rule would go into a table that the team shares. |
+| The same target in our own table, set through netlink by the program that also releases the packets | Chosen. It is 90 lines of Perl with no module, and it fails open. |
+
+With a delay of 300 ms on a namespace's loopback, a refused connection took 596 ms. The first version lost packets as the fault ended: the program let go of a SYN, the answer was queued at once, and went when the program exited. The rule is now removed first.
+The first campaign with it was inconclusive. The launcher waits for a member to answer before it kills it, and one behind 400 ms each way answered too late. That was also why a member on a full disk could not be killed. Under any such fault, the host now confirms the kill.
+
+## No shifted clock
+
+A time namespace shifts only the monotonic clocks. `libfaketime` must be loaded as the server starts, and a team's `start` is usually `systemctl`, which passes no variable on. The host's own clock is shared with every other program, and in a container with every other member. So no way confines a shifted clock to one member.
+
+## The ring
+
+A ring of majorities needs four members. With three, each member's two neighbours are everybody, and every throwaway cluster had three. etcd and MongoDB, which elect by majority, now take `members = 5`.
+
+Commands used to run one at a time, and each built-in cut waits for its first dropped packet. The first member's cut could so have ended before the last one's began. Built-in commands now run at once on all hosts. Two PostgreSQL standbys exchange nothing, so a cut between them drops no packet. That is now a note in the report, where it had been a fault that failed.
+
+| cluster of five | observer | ring | bridge | flapping |
+|---|---|---|---|---|
+| throwaway etcd | each member's own metrics of active peers and received bytes | the five diagonals, both ways | three of the member's four links | bytes stop and start about each second |
+| etcd, through `ip netns exec` | a connection from each host to each other, as the member's user | the same | the same | the member's links come and go |
+| Patroni, through ssh | the same | the same | the same | not observed |
+
+## A launcher that is gone
+
+Twelve faults were in force at once on five etcd members: each kind of cut, loss, delay, a pause, a kill and a full disk. Every process of the run was then killed. After 41 s the rules, processes, queues, disks and `/run` were as before, and so were a stranger's table and a stranger's stopped process. With five Patroni members behind ssh, the launcher was cut off instead, and the same took 39 s. That lab has no disk to fill.

@@ -2,7 +2,8 @@
 # Runs a command beside four hosts of its own. They are namespaces, on a network that only the command
 # sees, and they end with it. Three run PostgreSQL under Patroni, each behind a real sshd, and the
 # fourth runs Patroni's etcd. With STORE=etcd, the three are an etcd cluster instead, and are reached
-# with `ip netns exec db1`. It needs root, and the packages that docs/own-hosts.md names.
+# with `ip netns exec db1`. MEMBERS=5 makes five members in place of three.
+# It needs root, and the packages that docs/own-hosts.md names.
 # shellcheck disable=SC2087 # What goes to a host is filled in here.
 set -eu
 if [ $$ != 1 ]; then
@@ -10,6 +11,8 @@ if [ $$ != 1 ]; then
 fi
 for folder in /run /var/lib/postgresql /var/log/postgresql; do mount -t tmpfs lab "$folder"; done
 lab=/run/lab
+members=$(seq "${MEMBERS:-3}")
+manager=$((${MEMBERS:-3} + 1))
 mkdir -p $lab/bin
 export PATH="$lab/bin:$PATH:/usr/sbin"
 
@@ -32,34 +35,35 @@ await() {
 ip link set lo up
 ip link add lab up type bridge
 ip address add 192.0.2.100/24 dev lab
-for n in 1 2 3 4; do
+for n in $members $manager; do
   unshare --net --mount sh -c "mount -t tmpfs lab /var/lib/postgresql &&
     mount -t tmpfs lab /var/log/postgresql && echo \$\$ >$lab/192.0.2.$n && exec sleep infinity" &
-  until [ -s $lab/192.0.2.$n ]; do
+  until [ -s "$lab/192.0.2.$n" ]; do
     kill -0 $!
     sleep 0.05
   done
-  ip link add host-$n up master lab type veth peer name eth0 netns $!
-  ip netns attach db$n $!
-  on 192.0.2.$n sh <<END
+  ip link add "host-$n" up master lab type veth peer name eth0 netns $!
+  ip netns attach "db$n" $!
+  on "192.0.2.$n" sh <<END
 ip link set lo up && ip link set eth0 up && ip address add 192.0.2.$n/24 dev eth0
 END
 done
 
 if [ "${STORE:-}" = etcd ]; then
+  echo "$members" | sed 's|.*|db&=http://192.0.2.&:2380|' | paste -sd, >$lab/cluster
   cat >$lab/bin/start-etcd <<'END'
 #!/bin/sh
 setsid -f setpriv --reuid=nobody --regid=nogroup --clear-groups etcd --name="db$1" \
   --data-dir="/run/lab/disk-$1/etcd" --listen-client-urls="http://192.0.2.$1:2379" \
   --advertise-client-urls="http://192.0.2.$1:2379" --listen-peer-urls="http://192.0.2.$1:2380" \
   --initial-advertise-peer-urls="http://192.0.2.$1:2380" \
-  --initial-cluster=db1=http://192.0.2.1:2380,db2=http://192.0.2.2:2380,db3=http://192.0.2.3:2380 \
+  --initial-cluster="$(cat /run/lab/cluster)" \
   </dev/null >>"/run/lab/etcd-$1.log" 2>&1
 END
   chmod +x $lab/bin/*
-  for n in 1 2 3; do
-    mount --mkdir -t tmpfs -o size=400m lab $lab/disk-$n
-    ip netns exec db$n start-etcd $n
+  for n in $members; do
+    mount --mkdir -t tmpfs -o size=400m lab "$lab/disk-$n"
+    ip netns exec "db$n" start-etcd "$n"
   done
   await etcdctl --endpoints=192.0.2.1:2379 endpoint health --cluster
   "$@"
@@ -87,21 +91,21 @@ END
 chmod +x $lab/bin/*
 
 hash -r
-for n in 1 2 3; do
-  on 192.0.2.$n "$(command -v sshd)" -f /dev/null -h $lab/key -o AuthorizedKeysFile=$lab/key.pub \
+for n in $members; do
+  on "192.0.2.$n" "$(command -v sshd)" -f /dev/null -h $lab/key -o AuthorizedKeysFile=$lab/key.pub \
     -o StrictModes=no -o PasswordAuthentication=no -o PidFile=none \
     -o SetEnv=PATH=$lab/bin:/usr/sbin:/usr/bin:/sbin:/bin
 done
 
 # Patroni before 3.0.3 is not safe on etcd's v3 API: see docs/patroni.md.
-on 192.0.2.4 etcd --data-dir=/var/lib/postgresql/etcd --enable-v2 \
-  --listen-client-urls=http://192.0.2.4:2379 --advertise-client-urls=http://192.0.2.4:2379 \
+on "192.0.2.$manager" etcd --data-dir=/var/lib/postgresql/etcd --enable-v2 \
+  --listen-client-urls="http://192.0.2.$manager:2379" --advertise-client-urls="http://192.0.2.$manager:2379" \
   >$lab/etcd.log 2>&1 &
-for n in 1 2 3; do
-  on 192.0.2.$n 'cat >/var/lib/postgresql/patroni.yml && systemctl start patroni' <<END
+for n in $members; do
+  on "192.0.2.$n" 'cat >/var/lib/postgresql/patroni.yml && systemctl start patroni' <<END
 scope: bank
 name: db-$n
-etcd: {host: "192.0.2.4:2379"}
+etcd: {host: "192.0.2.$manager:2379"}
 restapi: {listen: "0.0.0.0:8008", connect_address: "192.0.2.$n:8008"}
 watchdog: {mode: "off"}
 bootstrap:
@@ -126,7 +130,7 @@ done
 
 is_ready() { ssh root@192.0.2.1 sh -s ready <"$(dirname "$0")/../patroni/host.sh"; }
 await is_ready
-psql -Xq 'host=192.0.2.1,192.0.2.2,192.0.2.3 user=postgres target_session_attrs=primary' \
+psql -Xq "host=$(echo "$members" | sed 's/^/192.0.2./' | paste -sd,) user=postgres target_session_attrs=primary" \
   -c 'CREATE ROLE ledgerwatch LOGIN REPLICATION; CREATE ROLE ledgerwatch_ledger ROLE ledgerwatch' \
   -c 'GRANT CREATE ON DATABASE postgres TO ledgerwatch, ledgerwatch_ledger'
 "$@"

@@ -26,7 +26,7 @@ resent() { awk '/^Tcp: [0-9]/ { print $13 }' "/proc/$(cat /run/lab/192.0.2.1)/ne
 host() {
   ip netns exec db1 nft -s list ruleset
   ls /run
-  pgrep -cf 'ledgerwatch_[0-9]*/program' || true
+  pgrep -cf 'ledgerwatch_[0-9]*/(program|millis)' || true
 }
 
 # Another program of the member's user, and another program's rules.
@@ -61,11 +61,23 @@ done
 ends_by_itself flapping
 was=$(resent)
 step packet-loss && await not is resent "$was" && ends_by_itself packet-loss
+is_slow() { curl -fs --noproxy '*' -w '%{time_total}' -o /dev/null "http://192.0.2.1:$1" | awk '{ exit $1 < 1 }'; }
+LEDGERWATCH_MILLIS=500 step slow
+is_slow 2379/version && await get 8000 && ends_by_itself slow
 step full-disk && await is room 0 && ends_by_itself full-disk
 
 # The launcher's own undo leaves as little.
 step pause && step partition && step heal && await is etcd_state T
 step resume && await is host "$before" && await client && echo undone
+
+# One cut ends while another stays.
+step partition-inbound && step isolate && await not client
+LEDGERWATCH_KEEP=isolate step heal && await client && not peer 2 && echo 'healed in part'
+step heal && await is host "$before"
+
+# A member that has stopped on a full disk can be killed all the same.
+step full-disk && { pkill -KILL -f 'etcd --name=db1' || true; } && await not pgrep -f 'etcd --name=db1'
+step kill && step undo-full-disk && step restart && await is host "$before" && await client && echo 'killed twice'
 
 # The end of a full disk starts a member that has stopped, but not one that a kill holds down.
 step pause && step full-disk && step kill && step resume && step undo-full-disk && sleep 1

@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 /**
  * The adapter's options.
  *
+ * @param members of a throwaway cluster
  * @param compact whether the cluster may be compacted, as a throwaway one always may
  * @param keepRevisions how far below the lowest pin a compaction stays, while there is room
  * @param quotaBytes a quota to keep to, besides the one that the members tell
@@ -16,6 +17,7 @@ import java.util.OptionalLong;
 record EtcdOptions(
     Options all,
     int inFlight,
+    int members,
     boolean compact,
     long keepRevisions,
     OptionalLong quotaBytes,
@@ -29,6 +31,7 @@ record EtcdOptions(
         new Options(
             settings.options(),
             "binary",
+            "members",
             TOKEN_FILE,
             "in_flight",
             "compact",
@@ -39,6 +42,7 @@ record EtcdOptions(
     return new EtcdOptions(
         all,
         (int) all.number("in_flight", 128, 1, 4096),
+        Integer.parseInt(all.choice("members", "3", "5")),
         all.flag("compact") || settings.owned(),
         all.number("keep_revisions", 100_000, 0, 1L << 40),
         all.text("quota_bytes").isEmpty()

@@ -30,12 +30,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Three members on loopback, with etcd's own defaults for durability and elections. Every port asks
- * for a certificate. A password would not do: etcd keeps it with the data, so a new or wiped
- * cluster has none.
+ * Members on loopback, with etcd's own defaults for durability and elections. Every port asks for a
+ * certificate. A password would not do: etcd keeps it with the data, so a new or wiped cluster has
+ * none.
  */
 final class LocalEtcd implements ConfigurableCluster {
-  private static final int MEMBERS = 3;
   private static final Duration FAILOVER = Duration.ofSeconds(30);
   private static final Duration FORMING = Duration.ofSeconds(30);
   private static final String LOOPBACK = "127.0.0.1:";
@@ -78,16 +77,17 @@ final class LocalEtcd implements ConfigurableCluster {
   public List<Member> members(
       Path dir, IntSupplier freePorts, IntUnaryOperator front, StoreSettings settings) {
     String binary = binary(EtcdOptions.of(settings));
-    int[] peerPorts = IntStream.generate(freePorts).limit(MEMBERS).toArray();
+    int count = EtcdOptions.of(settings).members();
+    int[] peerPorts = IntStream.generate(freePorts).limit(count).toArray();
     int[] peerFronts = IntStream.of(peerPorts).map(front).toArray();
     String cluster =
-        IntStream.range(0, MEMBERS)
+        IntStream.range(0, count)
             .mapToObj(i -> name(i) + "=" + url(peerFronts[i]))
             .collect(Collectors.joining(","));
     keys = ClusterKeys.under(dir);
     String token = UUID.randomUUID().toString();
     List<Member> members = new ArrayList<>();
-    for (int i = 0; i < MEMBERS; i++) {
+    for (int i = 0; i < count; i++) {
       int port = freePorts.getAsInt();
       int dialled = front.applyAsInt(port);
       Path data = dir.resolve(name(i));
@@ -151,7 +151,7 @@ final class LocalEtcd implements ConfigurableCluster {
 
   @Override
   public List<String> rejoin(StoreSettings settings, Member member) {
-    if (!needsNewIdentity(member.dataDir())) {
+    if (!needsNewIdentity(member.dataDir(), EtcdOptions.of(settings).members())) {
       return member.command();
     }
     String peerUrl =
@@ -187,9 +187,13 @@ final class LocalEtcd implements ConfigurableCluster {
               throw noLeader();
             }
             if (leader == before) {
-              int next = live.containsKey((leader + 1) % MEMBERS) ? leader + 1 : leader + 2;
+              int count = cluster.members().size();
               ResponseHeader heir =
-                  live.getOrDefault(next % MEMBERS, ResponseHeader.getDefaultInstance());
+                  IntStream.range(1, count)
+                      .mapToObj(ahead -> live.get((leader + ahead) % count))
+                      .filter(Objects::nonNull)
+                      .findFirst()
+                      .orElse(ResponseHeader.getDefaultInstance());
               cluster
                   .members()
                   .get(leader)
@@ -207,9 +211,8 @@ final class LocalEtcd implements ConfigurableCluster {
   }
 
   /** If all members lost their disks, they form a cluster again as they did at first. */
-  private synchronized boolean needsNewIdentity(Path dir) {
-    List<Path> all =
-        IntStream.range(0, MEMBERS).mapToObj(i -> dir.resolveSibling(name(i))).toList();
+  private synchronized boolean needsNewIdentity(Path dir, int count) {
+    List<Path> all = IntStream.range(0, count).mapToObj(i -> dir.resolveSibling(name(i))).toList();
     if (all.stream().noneMatch(LocalEtcd::hasLog) && !founders.contains(dir)) {
       founders.addAll(all);
     }

@@ -34,10 +34,10 @@ final class LocalMongo implements ConfigurableCluster {
     if (!settings.settings().containsKey(Retention.WINDOW)) {
       Retention.requireWindow(options.historySeconds(), needs, true);
     }
-    if (options.acknowledgers() > LocalReplicaSet.MEMBERS) {
+    if (options.acknowledgers() > options.members()) {
       throw new IllegalArgumentException(
           "store.options.write_concern is more than the "
-              + LocalReplicaSet.MEMBERS
+              + options.members()
               + " members of a throwaway cluster");
     }
   }
@@ -54,12 +54,15 @@ final class LocalMongo implements ConfigurableCluster {
     LocalServers servers =
         new LocalServers(dir, freePorts, front, binary, ServerFlags.of(binary, settings), keys);
     int count = MongoOptions.of(settings).shards();
-    shards = count == 0 ? Optional.empty() : Optional.of(new LocalShards(count, servers));
+    int size = MongoOptions.of(settings).members();
+    shards = count == 0 ? Optional.empty() : Optional.of(new LocalShards(count, size, servers));
     sets =
         shards
             .map(LocalShards::sets)
             .orElseGet(
-                () -> List.of(new LocalReplicaSet("ledgerwatch", "member", List.of(), servers)));
+                () ->
+                    List.of(
+                        new LocalReplicaSet("ledgerwatch", "member", size, List.of(), servers)));
     return Stream.concat(
             shards.map(LocalShards::routers).stream(), sets.stream().map(LocalReplicaSet::members))
         .flatMap(List::stream)

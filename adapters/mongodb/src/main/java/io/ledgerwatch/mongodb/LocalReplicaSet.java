@@ -17,9 +17,8 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
 
-/** A replica set of three on loopback. Its first member is the first primary. */
+/** A replica set on loopback. Its first member is the first primary. */
 final class LocalReplicaSet {
-  static final int MEMBERS = 3;
   private static final int ALREADY_INITIALIZED = 23;
 
   /** With MongoDB's defaults, a failover takes 10 s to start, and up to 10 s more to finish. */
@@ -38,10 +37,10 @@ final class LocalReplicaSet {
   private final List<LocalCluster.Member> members;
 
   /** Its members' folders are {@code nodes-1} and so on. */
-  LocalReplicaSet(String name, String nodes, List<String> role, LocalServers servers) {
+  LocalReplicaSet(String name, String nodes, int size, List<String> role, LocalServers servers) {
     this.name = name;
     members =
-        IntStream.rangeClosed(1, MEMBERS)
+        IntStream.rangeClosed(1, size)
             .mapToObj(i -> servers.member(nodes + "-" + i, name, role))
             .toList();
   }
@@ -88,7 +87,7 @@ final class LocalReplicaSet {
     if (mayBeUnformed()) {
       try (ReplicaSet set = ReplicaSet.of(settings, Client.SLOW)) {
         Collection<BsonDocument> hellos = set.hellos().values();
-        if (hellos.size() == MEMBERS) {
+        if (hellos.size() == members.size()) {
           if (hellos.stream().noneMatch(hello -> hello.containsKey("setName"))) {
             initialize(settings);
           }
@@ -102,7 +101,7 @@ final class LocalReplicaSet {
    * One member may be back before another's folder is empty, so each is judged at its own start.
    */
   boolean mayBeUnformed() {
-    return wiped.size() == MEMBERS;
+    return wiped.size() == members.size();
   }
 
   /**

@@ -25,11 +25,12 @@ final class LocalShards {
   private final LocalReplicaSet config;
   private final List<LocalCluster.Member> routers = new ArrayList<>();
 
-  LocalShards(int count, LocalServers servers) {
+  LocalShards(int count, int size, LocalServers servers) {
     for (int i = 1; i <= count; i++) {
-      shards.add(new LocalReplicaSet("shard-" + i, "shard-" + i, List.of("--shardsvr"), servers));
+      shards.add(
+          new LocalReplicaSet("shard-" + i, "shard-" + i, size, List.of("--shardsvr"), servers));
     }
-    config = new LocalReplicaSet("config", "config", List.of("--configsvr"), servers);
+    config = new LocalReplicaSet("config", "config", size, List.of("--configsvr"), servers);
     for (int i = 1; i <= ROUTERS; i++) {
       routers.add(servers.router("router-" + i, config.address()));
     }

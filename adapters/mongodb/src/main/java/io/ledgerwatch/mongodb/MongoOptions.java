@@ -38,6 +38,7 @@ record MongoOptions(
         new Options(
             settings.options(),
             "shards",
+            "members",
             "binary",
             "database",
             "auth_source",
@@ -73,6 +74,11 @@ record MongoOptions(
 
   static BsonDocument on(int members) {
     return new BsonDocument("w", new BsonInt32(members));
+  }
+
+  /** How many each replica set of a throwaway cluster has. */
+  int members() {
+    return Integer.parseInt(all.choice("members", "3", "5"));
   }
 
   boolean majority() {

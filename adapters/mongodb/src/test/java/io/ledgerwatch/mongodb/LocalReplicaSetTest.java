@@ -19,6 +19,7 @@ class LocalReplicaSetTest {
         new LocalReplicaSet(
             "set",
             "member",
+            3,
             List.of(),
             new LocalServers(
                 dir, () -> 1, port -> port, "mongod", List.of(), ClusterKeys.under(dir)));

@@ -5,7 +5,6 @@ import io.ledgerwatch.cli.doctor.Doctor;
 import io.ledgerwatch.cli.doctor.Signal;
 import io.ledgerwatch.cli.fault.HostProbe;
 import io.ledgerwatch.cli.launch.Deployment;
-import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
@@ -62,7 +61,7 @@ public final class DoctorCommand implements Callable<Integer> {
       boolean keepLogs = false;
       try {
         boolean healthy = examine(plan, dir, signal);
-        List<HostProbe> hosts = HostProbe.ofEachMember(plan, new RunFolder(dir));
+        List<HostProbe> hosts = HostProbe.ofEachMember(plan);
         for (HostProbe host : hosts) {
           Doctor.Status status = host.isUsable() ? Doctor.Status.OK : Doctor.Status.FAILED;
           host.summary().forEach(line -> print(new Doctor.Result("host", status, line)));

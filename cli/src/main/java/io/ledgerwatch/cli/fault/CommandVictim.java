@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.fault;
 
 import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Effect;
+import io.ledgerwatch.cli.plan.Via;
 import io.ledgerwatch.harness.facts.FaultRecord;
 import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.report.AppliedFault;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,8 +66,20 @@ final class CommandVictim implements Victim {
       writeDown.run();
       return Optional.of("another fault held it so already, and no command was run");
     }
-    commands.run(
-        effect.command(), target, commands.variables(episode, target), effect.timeout(), writeDown);
+    String note = confirms(episode) ? "" : AppliedFault.ONLY_RAN;
+    try {
+      commands.run(
+          effect.command(),
+          target,
+          commands.variables(episode, target),
+          effect.timeout(),
+          writeDown);
+    } catch (StoreCommands.Failed e) {
+      if (e.status != Via.NO_TRAFFIC || !effect.isPartial() || !note.isEmpty()) {
+        throw e;
+      }
+      note = "it sent nothing over the links that were cut";
+    }
     if (List.of(Action.KILL, Action.PAUSE, Action.PARTITION, Action.ISOLATE)
         .contains(effect.action())) {
       holding.add(effect.command());
@@ -73,12 +87,17 @@ final class CommandVictim implements Victim {
     if (effect.action().kills()) {
       endPause();
     }
-    return Optional.of(commands.confirms(effect.command()) ? "" : AppliedFault.ONLY_RAN);
+    return Optional.of(note);
   }
 
   @Override
   public void takeUp(Episode episode) {
     commands.hold(episode.effect().undoCommand(), target);
+  }
+
+  /** Whether the fault's command fails unless it has seen its own effect. */
+  boolean confirms(Episode episode) {
+    return commands.confirms(episode.effect().command());
   }
 
   /** It answers, so something else has ended its kill or pause, as a supervisor does. */
@@ -117,6 +136,22 @@ final class CommandVictim implements Victim {
     }
     if (failure != null) {
       throw failure;
+    }
+    healAllBut(
+        inForce.stream()
+            .filter(one -> one.action().cuts())
+            .map(one -> one.effect().command())
+            .toList());
+  }
+
+  /** A team's own command ends all cuts at once. The built-in one can leave some in force. */
+  private void healAllBut(List<String> kept) throws IOException {
+    Predicate<Effect> over = effect -> effect.action().cuts() && !kept.contains(effect.command());
+    Optional<Effect> ended = applied.values().stream().filter(over).findFirst();
+    if (ended.isPresent() && commands.confirms(Effect.HEAL)) {
+      Map<String, String> keep = Map.of(StoreCommands.KEEP, String.join(" ", kept));
+      commands.run(Effect.HEAL, target, keep, ended.get().undoTimeout(), () -> {});
+      undone(over);
     }
   }
 
@@ -163,10 +198,13 @@ final class CommandVictim implements Victim {
   }
 
   private void undone(Predicate<Effect> which) {
-    applied.values().stream()
-        .filter(which)
-        .forEach(effect -> commands.paid(effect.undoCommand(), target));
+    Set<String> paid =
+        applied.values().stream()
+            .map(Effect::undoCommand)
+            .collect(Collectors.toCollection(HashSet::new));
     if (applied.values().removeIf(which)) {
+      applied.values().forEach(left -> paid.remove(left.undoCommand()));
+      paid.forEach(undo -> commands.paid(undo, target));
       holding.retainAll(applied.keySet());
       book.keep(
           FaultRecords.of(

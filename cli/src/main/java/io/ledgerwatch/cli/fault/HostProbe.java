@@ -1,12 +1,12 @@
 package io.ledgerwatch.cli.fault;
 
-import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.plan.Via;
+import io.ledgerwatch.cli.process.Secrets;
 import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.report.Words;
 import java.io.IOException;
@@ -27,21 +27,29 @@ public record HostProbe(String node, Via via, List<String> lines) {
   private static final String ANY = "any";
 
   /** Asks the host of each of the plan's endpoints; none if the plan has no prefix. */
-  public static List<HostProbe> ofEachMember(Plan plan, RunFolder folder) {
+  public static List<HostProbe> ofEachMember(Plan plan) {
+    Secrets.learn(plan);
     Servers servers = Servers.of(plan.store().settings());
     return plan.store().via().stream()
-        .flatMap(via -> servers.all().stream().map(server -> ask(via, servers, server, folder)))
+        .flatMap(via -> servers.all().stream().map(server -> ask(via, servers, server)))
         .toList();
   }
 
   /** Refuses a plan with a built-in fault that one of its hosts cannot have. */
-  public static void check(Plan plan, RunFolder folder) {
+  public static void check(Plan plan) {
+    if (plan.faults().stream().anyMatch(one -> plan.store().isBuiltIn(one.effect().command()))) {
+      check(plan, ofEachMember(plan));
+    }
+  }
+
+  /** The same, for hosts that have answered already. */
+  public static void check(Plan plan, List<HostProbe> hosts) {
     List<Plan.Fault> faults =
         plan.faults().stream()
             .filter(one -> plan.store().isBuiltIn(one.effect().command()))
             .toList();
     Topology topology = Topology.of(plan);
-    for (HostProbe host : faults.isEmpty() ? List.<HostProbe>of() : ofEachMember(plan, folder)) {
+    for (HostProbe host : hosts) {
       for (Plan.Fault fault : faults) {
         boolean mayHit =
             topology.candidates(fault.target()).stream()
@@ -61,14 +69,13 @@ public record HostProbe(String node, Via via, List<String> lines) {
     }
   }
 
-  private static HostProbe ask(Via via, Servers servers, Servers.Server server, RunFolder folder) {
+  private static HostProbe ask(Via via, Servers servers, Servers.Server server) {
     Map<String, String> peers =
         Map.of(StoreCommands.PEERS, String.join(" ", servers.othersThan(server)));
     List<String> lines;
     try {
       lines =
-          Shell.output(
-              via.script("probe"), server.arguments(), peers, folder, Effect.TIMEOUT, MOST_BYTES);
+          Shell.output(via.script("probe"), server.arguments(), peers, Effect.TIMEOUT, MOST_BYTES);
     } catch (IOException e) {
       lines = List.of("lacks any a way in: store.commands.via " + e.getMessage());
     }

@@ -69,6 +69,6 @@ public record ReadyCommand(String script, RunFolder folder, Duration patience) {
         .map(
             how ->
                 new Shell.Failure(
-                    "store.commands.ready %s; see %s".formatted(how.text(), log), how.missing()));
+                    "store.commands.ready %s; see %s".formatted(how.text(), log), how.status()));
   }
 }

@@ -32,6 +32,9 @@ final class StoreCommands {
   /** The endpoints from which an isolation cuts the member off. */
   static final String PEERS = "LEDGERWATCH_PEERS";
 
+  /** The built-in cuts that a {@code heal} leaves in force. */
+  static final String KEEP = "LEDGERWATCH_KEEP";
+
   private final Plan plan;
   private final Optional<Leases> leases;
   private final Map<String, String> scripts;
@@ -48,6 +51,17 @@ final class StoreCommands {
   /** A node as its commands see it. */
   record Target(
       String node, List<String> arguments, Supplier<Map<String, String>> variables, Path log) {}
+
+  /** A command has failed. */
+  @SuppressWarnings("serial")
+  static final class Failed extends IOException {
+    final int status;
+
+    Failed(String message, int status) {
+      super(message);
+      this.status = status;
+    }
+  }
 
   /** What comes just before a command, in its turn. If it throws, the command does not run. */
   interface Prelude {
@@ -175,8 +189,10 @@ final class StoreCommands {
     if (script == null) {
       return;
     }
-    // Members that lose power one after another would have the time to save each other.
-    Lock lock = name.equals(Action.POWER_LOSS.verb()) ? new ReentrantLock() : turn;
+    // Members that lose power one after another would have the time to save each other, and a ring
+    // would not be whole. The built-in commands take turns on each host.
+    Lock lock =
+        name.equals(Action.POWER_LOSS.verb()) || confirms(name) ? new ReentrantLock() : turn;
     lock.lock();
     try {
       prelude.run();
@@ -200,11 +216,13 @@ final class StoreCommands {
       Path log)
       throws IOException {
 
-    Optional<String> failure =
-        Shell.run(
+    Optional<Shell.Failure> failure =
+        Shell.attempt(
             underway.registered(script), arguments, variables, log, underway.limit(), () -> false);
     if (failure.isPresent()) {
-      throw new IOException("store.commands.%s %s; see %s".formatted(name, failure.get(), log));
+      throw new Failed(
+          "store.commands.%s %s; see %s".formatted(name, failure.get().text(), log),
+          failure.get().status());
     }
   }
 

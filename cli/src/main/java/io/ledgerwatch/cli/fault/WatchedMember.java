@@ -111,8 +111,15 @@ final class WatchedMember implements Victim {
 
   /** A member that another fault has silenced, or may have, shows nothing more. */
   private boolean showsAsSilence(Episode episode) {
-    return episode.action().stops()
-        && inForce.stream().noneMatch(other -> other.action().stops() || other.action().cuts());
+    return episode.action().stops() && inForce.stream().noneMatch(this::maySilence);
+  }
+
+  /**
+   * A slowed member may answer too late, and a server may stop on a full disk, which is a built-in
+   * fault. The built-in commands then confirm a kill on its host.
+   */
+  private boolean maySilence(Episode episode) {
+    return episode.action().stops() || episode.effect().onNetwork() || commands.confirms(episode);
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.api.Electing;
+import io.ledgerwatch.cli.fault.HostProbe;
 import io.ledgerwatch.cli.hunt.Moves.Move;
 import io.ledgerwatch.cli.hunt.Moves.Step;
 import io.ledgerwatch.cli.launch.Preflight;
@@ -47,6 +48,7 @@ final class FaultDraw {
 
   private final Plan base;
   private final Set<String> also;
+  private final List<HostProbe> hosts;
   private final List<Move> moves = new ArrayList<>();
   private final List<Move> inTurn = new ArrayList<>();
   private final List<String> leftOut = new ArrayList<>();
@@ -60,6 +62,12 @@ final class FaultDraw {
   private record Drawn(List<ObjectNode> faults, long likelyMillis, long longestMillis) {}
 
   FaultDraw(Plan base, Set<String> also) {
+    this(base, also, HostProbe.ofEachMember(base));
+  }
+
+  /** A host that cannot be reached leaves no move out. The first run is refused for it. */
+  private FaultDraw(Plan base, Set<String> also, List<HostProbe> hosts) {
+    this.hosts = hosts.stream().filter(HostProbe::isUsable).toList();
     this.base = base;
     this.also = also;
     List<Move> wanted = new ArrayList<>(Moves.ALL);
@@ -100,7 +108,7 @@ final class FaultDraw {
 
   /** The same for a plan with another kind of cluster, which may have other moves. */
   FaultDraw on(Plan other) {
-    return new FaultDraw(other, also);
+    return new FaultDraw(other, also, hosts);
   }
 
   /** The moves that cannot be drawn here, each with the reason. */
@@ -151,6 +159,7 @@ final class FaultDraw {
     Plan plan =
         with(base, base.seed(), List.of(draw(move, Electing.NEVER, new SplittableRandom(0))));
     Preflight.check(plan);
+    HostProbe.check(plan, hosts);
     Effect first = plan.faults().get(base.faults().size()).effect();
     if (first.action() == Action.NAMED
         && Moves.ALL.contains(move)

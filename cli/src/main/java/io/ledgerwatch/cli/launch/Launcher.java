@@ -290,7 +290,7 @@ public final class Launcher {
     Optional<Reason> unwell = own ? awaitReady(deployment, interrupt) : Optional.empty();
     if (unwell.isEmpty()) {
       if (deployment.site().first() && !deployment.rejoined()) {
-        HostProbe.check(plan, deployment.folder());
+        HostProbe.check(plan);
       }
       deployment.connect();
       unwell = plan.store().throwaway() ? awaitReady(deployment, interrupt) : unwell;

@@ -44,7 +44,7 @@ public record Effect(
   public static final String RESTART = "restart";
 
   /** The command that ends every fault that cuts. */
-  static final String HEAL = "heal";
+  public static final String HEAL = "heal";
 
   /** The command that tells whether the cluster is well. */
   public static final String READY = "ready";

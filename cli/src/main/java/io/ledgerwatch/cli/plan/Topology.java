@@ -164,7 +164,8 @@ public record Topology(List<Node> nodes) {
     }
     if (fault.effect().isPartial()
         && hit.stream().anyMatch(node -> fault.effect().cutsOff(node, groupOf(node)).isEmpty())) {
-      return Optional.of("a bridge needs three members, and a ring needs four");
+      return Optional.of(
+          "a bridge needs three members, and a ring needs four; a throwaway etcd or MongoDB has five with store.options.members = 5");
     }
     Plan.Store store = plan.store();
     if (fault.effect().action() == Action.UPGRADE

@@ -41,10 +41,14 @@ public record Via(
   /** A host ends its faults by itself once it has not heard from the launcher for this long. */
   public static final Duration LEASE = Duration.ofSeconds(40);
 
+  /** The status of a bridge or a ring that is in force, and has had no packet to drop. */
+  public static final int NO_TRAFFIC = 75;
+
   private static final String VIA = "via";
   private static final String START = "start";
   private static final int LAST_PORT = 65_535;
-  private static final String PROGRAM = program();
+  private static final String PROGRAM =
+      "delayer=" + Words.argument(resource("delayer.pl")) + "\n" + resource("host.sh");
 
   /**
    * A built-in fault.
@@ -69,6 +73,7 @@ public record Via(
           new Step("isolate-ring", Effect.HEAL, "peers"),
           new Step("isolate-flapping", Effect.HEAL, "peers"),
           new Step(PACKET_LOSS, Effect.UNDO + PACKET_LOSS, "firewall"),
+          new Step("slow", Effect.UNDO + "slow", "queue"),
           new Step(FULL_DISK, Effect.UNDO + FULL_DISK, "own_disk"),
           new Step("wipe", Effect.RESTART, "signals", "data"),
           new Step("corrupt", Effect.RESTART, "signals", "data"),
@@ -187,6 +192,7 @@ public record Via(
         quoted() { printf "'%%s'" "$(printf %%s "$1" | sed "s/'/'\\\\\\\\''/g")"; }
         settings="endpoint=$(quoted "$1") number=$(quoted "$2") run=$(quoted "${LEDGERWATCH_RUN:-}")"
         settings="$settings peers=$(quoted "${LEDGERWATCH_PEERS:-}") file=$(quoted "${LEDGERWATCH_FILE:-}")"
+        settings="$settings millis=$(quoted "${LEDGERWATCH_MILLIS:-}") keep=$(quoted "${LEDGERWATCH_KEEP:-}")"
         printf 'program=%%s\\nexec sh -c "$program" ledgerwatch %s "$program" </dev/null\\n' \\
           "$(quoted "$settings
         "%s)" | %s sh
@@ -194,8 +200,8 @@ public record Via(
         .formatted(step, Words.argument(fixed + PROGRAM), prefix);
   }
 
-  private static String program() {
-    try (InputStream in = Objects.requireNonNull(Via.class.getResourceAsStream("host.sh"))) {
+  private static String resource(String name) {
+    try (InputStream in = Objects.requireNonNull(Via.class.getResourceAsStream(name))) {
       return new String(in.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -48,9 +48,14 @@ public final class Shell {
   /**
    * How a script failed.
    *
-   * @param missing whether a program in it was not found, or could not be run
+   * @param status with which it ended; 0 if it did not
    */
-  public record Failure(String text, boolean missing) {}
+  public record Failure(String text, int status) {
+    /** Whether a program in it was not found, or could not be run. */
+    public boolean missing() {
+      return status == 126 || status == 127;
+    }
+  }
 
   /** The same as {@link #run}, for a caller that may try again. */
   public static Optional<Failure> attempt(
@@ -70,11 +75,9 @@ public final class Shell {
         return Optional.empty();
       }
       return Optional.of(
-          new Failure(
-              failureOf(status, limit, cutShort.getAsBoolean()),
-              List.of(126, 127).contains(status.orElse(0))));
+          new Failure(failureOf(status, limit, cutShort.getAsBoolean()), status.orElse(0)));
     } catch (IOException e) {
-      return Optional.of(new Failure("could not be started (" + e.getMessage() + ")", false));
+      return Optional.of(new Failure("could not be started (" + e.getMessage() + ")", 0));
     }
   }
 
@@ -93,6 +96,17 @@ public final class Shell {
       int mostBytes)
       throws IOException {
     Secrets.learn(run);
+    return output(script, arguments, variables, limit, mostBytes);
+  }
+
+  /** The same, less the secrets that this process knows already. */
+  public static List<String> output(
+      String script,
+      List<String> arguments,
+      Map<String, String> variables,
+      Duration limit,
+      int mostBytes)
+      throws IOException {
     ProcessBuilder builder = builder(script, arguments);
     builder.environment().putAll(variables);
     Process process = builder.start();

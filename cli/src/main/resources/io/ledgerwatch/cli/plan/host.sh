@@ -6,7 +6,7 @@
 # of it unless the launcher renews the lease.
 set -euf
 : "${endpoint?}" "${run?}" "${peers?}" "${port?}" "${other_ports?}" "${data?}" "${start?}"
-: "${number?}" "${lease?}" "${file?}"
+: "${number?}" "${lease?}" "${file?}" "${millis?}" "${keep?}" "${delayer?}"
 PATH=$PATH:/usr/sbin:/sbin
 cd /
 # A server that is started from here must not inherit the run's login.
@@ -141,6 +141,12 @@ lack_peers() {
   (addresses >/dev/null) 2>/dev/null || echo "an address of its own for each of: $peers"
 }
 
+lack_queue() {
+  { lack_firewall && missing perl; } | grep . && return
+  perl -e "$delayer" "${key}_slow" 2>/dev/null ||
+    echo 'the kernel modules nfnetlink_queue, nft_compat and xt_NFQUEUE'
+}
+
 # The files that the member has opened itself. It may have inherited its output and its folder.
 open_files() {
   for pid in $(pids); do
@@ -183,16 +189,19 @@ has() { [ -e "$state/fault.$1" ]; }
 is_ours() { [ "$(cat "$state/run" 2>/dev/null)" = "$run" ]; }
 detach() { setsid sh "$state/program" "$@" </dev/null >/dev/null 2>&1 9<&- & }
 
+# A member that is killed, or that a full disk has stopped, is known from before that fault.
+is_known() {
+  has killed && return
+  if described=$(describe); then echo "$described" >"$state/member"; else has full; fi
+}
+
 # Comes before every fault, so that the watcher knows of it whenever this step is cut short.
 begin() {
   require any
   lock
   trap tidy EXIT
   is_ours || end_all
-  if ! has killed; then
-    within 20 is_up || fail "no process here listens on port $port${other_ports:+ or $other_ports}"
-    describe >"$state/member"
-  fi
+  within 20 is_known || fail "no process here listens on port $port${other_ports:+ or $other_ports}"
   printf '%s\n' "$run" >"$state/run"
   renew
   if [ -z "$(living "$state/watcher")" ]; then
@@ -216,8 +225,9 @@ watch() {
 }
 
 end_all() {
+  keep=
   # Each in a shell of its own, so that one failure keeps no other fault in force.
-  for step in heal undo_packet_loss resume undo_full_disk restart; do ("$step") || true; done
+  for step in heal undo_packet_loss undo_slow resume undo_full_disk restart; do ("$step") || true; done
 }
 
 ## Signals
@@ -263,12 +273,13 @@ restart() {
 
 ## The firewall. A table of our own drops only the member's traffic, and none on the loopback.
 
-# Takes a name, whether to drop what comes in and what goes out, and a further condition.
+# Takes a name, whether it is for what comes in and what goes out, and what happens to those packets.
 cut_all() {
   read -r users served called <"$state/member"
+  fate=${4:-counter drop}
   table "$1" \
-    "${2:+tcp dport { $served \} $4 counter drop; tcp sport { $called \} meta skuid { $users \} $4 counter drop}" \
-    "${3:+tcp sport { $served \} $4 counter drop; tcp dport { $called \} meta skuid { $users \} $4 counter drop}"
+    "${2:+tcp dport { $served \} $fate; tcp sport { $called \} meta skuid { $users \} $fate}" \
+    "${3:+tcp sport { $served \} $fate; tcp dport { $called \} meta skuid { $users \} $fate}"
 }
 
 # Cuts the member off from $peers. With a second argument, it also loses all but its clients.
@@ -307,8 +318,15 @@ table inet ${key}_$1 {
 END
   nft -f "$state/fault.$1"
   # A member that does nothing may have no traffic to lose.
-  has killed || has paused || is_cut_besides "$1" || within 20 has_dropped "$1" ||
-    fail 'the firewall dropped no packet in 20 s, so the fault had no effect'
+  { has killed || has paused || is_cut_besides "$1"; } && return
+  case $1 in
+    # Two standbys may have nothing to say to each other. The launcher knows this status.
+    bridge | ring) within 5 has_caught "$1" || exit 75 ;;
+    *)
+      within 20 has_caught "$1" || { has full && ! is_up; } ||
+        fail 'the firewall met no packet of the member in 20 s, so the fault had no effect'
+      ;;
+  esac
 }
 
 cuts='partition inbound outbound isolate bridge ring flapping'
@@ -316,7 +334,7 @@ is_cut_besides() {
   for other in $cuts; do [ "$other" != "$1" ] && has "$other" && return; done
   return 1
 }
-has_dropped() { nft list table inet "${key}_$1" | grep -q 'packets [1-9]'; }
+has_caught() { nft list table inet "${key}_$1" 2>/dev/null | grep -q 'packets [1-9]'; }
 
 # Adding a table that exists changes nothing, so this succeeds whether or not it does.
 drop_table() { nft "add table inet ${key}_$1; delete table inet ${key}_$1"; }
@@ -330,8 +348,12 @@ remove() {
   done
 }
 
-# shellcheck disable=SC2086 # A list of names.
-heal() { remove $cuts; }
+# Ends every cut but those of the steps in $keep.
+heal() {
+  for cut in $cuts; do
+    case " $keep " in *[\ -]"$cut "*) ;; *) remove "$cut" ;; esac
+  done
+}
 undo_packet_loss() { remove loss; }
 
 flap() {
@@ -342,6 +364,34 @@ flap() {
   tidy
 }
 has_table() { nft list table inet "${key}_$1" >/dev/null 2>&1; }
+
+# The table hands the member's packets to a program, which lets each go on after the delay.
+slow() {
+  require queue
+  if has delayer; then
+    [ "$millis" -le "$(cat "$state/millis")" ] || set_delay
+    return
+  fi
+  set_delay
+  : >"$state/fault.delayer"
+  detach delay
+  family $! >"$state/fault.delayer"
+  within 20 has_table slow || fail 'the program that delays packets did not start'
+  cut_all slow yes yes 'counter jump held'
+}
+
+set_delay() { echo "$millis" >"$state/millis.$$" && mv "$state/millis.$$" "$state/millis"; }
+delay() { exec perl -e "$delayer" "${key}_slow" "$state/millis"; }
+
+undo_slow() {
+  has delayer || return 0
+  # Once no more packets come, the program lets go of those that it holds.
+  if nft flush chain inet "${key}_slow" held 2>/dev/null; then sleep 0.1; fi
+  signal TERM delayer
+  within 5 are_gone delayer || signal KILL delayer
+  drop_table slow
+  rm -f "$state/fault.slow" "$state/fault.delayer"
+}
 
 ## The disk
 
@@ -395,7 +445,7 @@ probe() {
   fi
   names=$(for pid in $(pids); do cat "/proc/$pid/comm" 2>/dev/null; done | sort -u | paste -sd' ')
   echo "member $names, on the ports $(describe | cut -d' ' -f2)"
-  for need in signals firewall peers ${data:+data own_disk}; do
+  for need in signals firewall peers queue ${data:+data own_disk}; do
     "lack_$need" | sed "s/^/lacks $need /"
   done
 }
@@ -404,10 +454,11 @@ apply() {
   case $1 in
     kill) kill_all ;;
     pause) stop_all paused ;;
-    partition) cut_all partition yes yes '' ;;
-    partition-inbound) cut_all inbound yes '' '' ;;
-    partition-outbound) cut_all outbound '' yes '' ;;
-    packet-loss) cut_all loss yes yes 'numgen random mod 10 == 0' ;;
+    partition) cut_all partition yes yes ;;
+    partition-inbound) cut_all inbound yes '' ;;
+    partition-outbound) cut_all outbound '' yes ;;
+    packet-loss) cut_all loss yes yes 'numgen random mod 10 == 0 counter drop' ;;
+    slow) slow ;;
     isolate) cut_peers isolate all ;;
     isolate-bridge | isolate-ring) cut_peers "${1#*-}" ;;
     isolate-flapping)
@@ -416,7 +467,8 @@ apply() {
       ;;
     wipe | corrupt | corrupt-truncate)
       ! has killed || fail 'the member is down, so nothing shows that store.host.data is its folder'
-      require data
+      # The folder was shown to be the member's before its disk was filled.
+      has full || require data
       kill_all
       if [ "$1" = wipe ]; then find "$data/" -mindepth 1 -delete; else damage "${1#*-}"; fi
       ;;
@@ -433,12 +485,12 @@ apply() {
 
 program=${2:-}
 case $1 in
-  probe | watch | flap | fill) "$1" ;;
+  probe | watch | flap | fill | delay) "$1" ;;
   renew)
     is_ours || fail 'the lease had run out, so the host has ended its faults'
     renew
     ;;
-  restart | resume | heal | undo-packet-loss | undo-full-disk)
+  restart | resume | heal | undo-packet-loss | undo-slow | undo-full-disk)
     lock
     trap tidy EXIT
     "$(echo "$1" | tr - _)"

@@ -7,6 +7,7 @@ import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.Topology;
+import io.ledgerwatch.cli.plan.Via;
 import io.ledgerwatch.cli.process.Meter;
 import io.ledgerwatch.cli.process.NodeProcess;
 import io.ledgerwatch.cli.process.Supervisor;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -683,6 +685,60 @@ class InjectorTest {
     assertThat(failed).isEmpty();
     assertThat(reported).hasSize(2);
     assertThat(dir.resolve("member-1.silent")).doesNotExist();
+  }
+
+  /** The prefix stands in for a host: it logs the step that it is sent, and then runs more. */
+  private Injector onHosts(String more, String... faults) throws IOException {
+    return start(
+        """
+        faults = [{target='member-1',%s}]
+        [store]
+        kind = 'etcd'
+        endpoints = ['a:1', 'b:1', 'c:1']
+        host.data = '/data'
+        commands.start = 'true'
+        commands.via = '''echo $(sed -n 's/^exec .* ledgerwatch \\([a-z-]*\\) .*/\\1/p') $LEDGERWATCH_KEEP; %s; :'''
+        """
+            .formatted(String.join("},{target='member-1',", faults), more));
+  }
+
+  @Test
+  void ofTwoBuiltInCutsOnOneMemberEachEndsAtItsOwnTime() throws IOException {
+    Injector injector =
+        onHosts(
+            ":", "at='1s', action='partition', for='2s'", "at='2s', action='isolate', for='3s'");
+
+    LongStream.of(1000, 2000, 3000).forEach(millis -> advance(injector, millis));
+    assertThat(folder.log("member-1")).hasContent("partition\nisolate\nheal isolate");
+    assertThat(book.known().inForce()).hasSize(1);
+
+    advance(injector, 5000);
+    assertThat(folder.log("member-1")).content().endsWith("heal isolate\nheal\n");
+    assertThat(book.known().inForce()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"full-disk", "slow", "packet-loss"})
+  void aMemberThatABuiltInFaultHasSilencedCanBeKilled(String first) throws IOException {
+    try (Injector injector =
+        onHosts("STOP", "at='1s', action='" + first + "'", "at='2s', action='kill'")) {
+      advance(injector, 1000);
+      advance(injector, 2000);
+
+      assertThat(failed).isEmpty();
+      assertThat(folder.log("member-1")).hasContent(first + "\nkill");
+    }
+  }
+
+  @Test
+  void aBridgeOverIdleLinksIsAppliedAndTheReportSaysSo() throws IOException {
+    String idle = "[ -z \"$LEDGERWATCH_PEERS\" ] || exit " + Via.NO_TRAFFIC;
+    try (Injector injector = onHosts(idle, "at='1s', action='isolate', shape='bridge'")) {
+      advance(injector, 1000);
+    }
+
+    assertThat(failed).isEmpty();
+    assertThat(reported.get(0).text()).contains("it sent nothing over the links that were cut");
   }
 
   @Test

@@ -4,10 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ledgerwatch.cli.fault.HostProbe;
-import io.ledgerwatch.cli.node.RunFolder;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -60,11 +57,10 @@ class ViaTest {
 
   @ParameterizedTest
   @CsvSource({"false, ended with status 1", "true, passes its input on"})
-  void aPrefixThatReachesNoHostIsRefusedBeforeTheLoad(
-      String prefix, String cause, @TempDir Path dir) {
+  void aPrefixThatReachesNoHostIsRefusedBeforeTheLoad(String prefix, String cause) {
     Plan plan = plan(prefix, "faults=[{at='1s',action='pause',target='member-2'}]");
 
-    assertThatThrownBy(() -> HostProbe.check(plan, new RunFolder(dir)))
+    assertThatThrownBy(() -> HostProbe.check(plan))
         .isInstanceOf(UsageException.class)
         .hasMessageContainingAll("member-2", cause);
   }

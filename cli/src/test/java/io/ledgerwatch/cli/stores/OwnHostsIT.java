@@ -46,8 +46,8 @@ class OwnHostsIT {
 
     String seen = inTheLab("etcd", "sh", observer, dir.toString()).expect(0);
 
-    assertThat(seen.lines().filter(line -> line.startsWith("ended "))).hasSize(10);
-    assertThat(seen).contains("undone", "held down", "corrupted");
+    assertThat(seen.lines().filter(line -> line.startsWith("ended "))).hasSize(11);
+    assertThat(seen).contains("undone", "healed in part", "killed twice", "held down", "corrupted");
   }
 
   @Test
