@@ -110,6 +110,7 @@ public final class Campaign {
     results.addAll(Resumption.results(out, charter, base));
     failed = results.stream().anyMatch(result -> result.verdict() == Verdict.FAIL);
     results.forEach(result -> electorate.learn(result.elections(), List.of(), List.of()));
+    results.forEach(ingredients::learn);
     clock =
         clockAfter(
             Duration.ofMillis(results.stream().mapToLong(RunResult::atMillis).max().orElse(0)));
@@ -258,7 +259,7 @@ public final class Campaign {
     if (result.verdict() == Verdict.FAIL) {
       failed = true;
     }
-    ingredients.learn(plan, result.verdict() == Verdict.FAIL);
+    ingredients.learn(result);
     report.ifPresent(
         one -> electorate.learn(result.elections(), one.faults(), one.story().leaders()));
     if (result.exitStatus() == 0 && !settings.keep) {

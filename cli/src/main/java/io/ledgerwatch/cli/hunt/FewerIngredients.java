@@ -49,20 +49,28 @@ final class FewerIngredients {
 
   /** The further tables whose rule a finding is about. There are none if it is about the bank. */
   static Set<String> tablesOf(Plan plan, String finding) {
+    return tablesOf(known(plan), finding);
+  }
+
+  static Set<String> tablesOf(Map<String, IngredientDefinition> known, String finding) {
     return finding.startsWith(STATEMENT)
-        ? tables(plan, finding.substring(STATEMENT.length()))
+        ? tables(known, finding.substring(STATEMENT.length()))
         : Set.of();
   }
 
-  private static Set<String> tables(Plan plan, String name) {
-    Map<String, IngredientDefinition> known = plan.store().ingredients().known(plan.store().kind());
+  private static Map<String, IngredientDefinition> known(Plan plan) {
+    return plan.store().ingredients().known(plan.store().kind());
+  }
+
+  /** The further tables that an ingredient is, or is made for. */
+  static Set<String> tables(Map<String, IngredientDefinition> known, String name) {
     return Stream.concat(Stream.of(name), Ingredients.required(known, name).stream())
         .filter(one -> known.containsKey(one) && known.get(one).kind() == Kind.TABLE)
         .collect(Collectors.toSet());
   }
 
   private static boolean bearsOn(Plan plan, IngredientDefinition one, Set<String> tables) {
-    return one.kind() == Kind.SETTING || tables(plan, one.name()).equals(tables);
+    return one.kind() == Kind.SETTING || tables(known(plan), one.name()).equals(tables);
   }
 
   /** The same plan, with its bank's size no longer tied to a setting. */

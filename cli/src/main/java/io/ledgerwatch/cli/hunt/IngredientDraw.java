@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.api.Ingredient.Kind;
+import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.plan.IngredientDefinition;
 import io.ledgerwatch.cli.plan.Ingredients;
 import io.ledgerwatch.cli.plan.Plan;
@@ -9,14 +10,19 @@ import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.store.Adapters;
 import io.ledgerwatch.cli.store.IngredientChecks;
 import io.ledgerwatch.report.Objectives;
+import io.ledgerwatch.report.view.RunResult;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -24,18 +30,21 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Adds a few ingredients to a plan, as a seed decides. Whether they go together is for the plan's
+ * Adds a few ingredients to a plan, as a seed and the seeds before it decide. Whether they go together is for the plan's
  * reader and the adapter to say, so a seed gets only what a user could have written.
  */
 final class IngredientDraw {
   /** One seed in this many has no spelling, and so tests the adapter's own way of writing. */
   private static final int UNSPELLED = 3;
 
-  /** Each further table brings a dozen sessions, so more would starve each other. */
-  private static final int MOST_TABLES = 3;
+  /** One seed in this many has no further table, and leaves the machine to the bank. */
+  private static final int WITHOUT_TABLES = 8;
+
+  /** Each further table brings several sessions, so more would starve each other. */
+  private static final int MOST_TABLES = 4;
 
   private static final int MOST_JOBS = 3;
-  private static final int MOST_LONE_SETTINGS = 2;
+  private static final int MOST_LONE_SETTINGS = 4;
 
   /** Ten hot accounts let few transfers through, whatever rate the plan asks for. */
   private static final double LEAST_RATE = 5;
@@ -43,17 +52,14 @@ final class IngredientDraw {
   /** An ingredient's bug strikes within seconds, so many short seeds find more than a few long. */
   private static final String DURATION = "15s";
 
-  /** However often an ingredient has failed, it is still drawn this much of its usual share. */
-  private static final double LEAST_CHANCE = 0.1;
+  /** However often an ingredient has failed, this share of the seeds may still have it. */
+  private static final double LEAST_CHANCE = 0.05;
 
   /** The group of the settings that say what kind of cluster is started. */
   private static final String CLUSTER = "cluster";
 
-  /** No ingredient has this name. */
-  private static final String EVERY_RUN = "";
-
-  private final Map<String, Integer> passes = new HashMap<>();
-  private final Map<String, Integer> failures = new HashMap<>();
+  private final Tried tried = new Tried();
+  private final Map<String, Set<String>> tablesOf = new HashMap<>();
   private final Map<String, IngredientDefinition> known;
   private final PlanFile file;
   private final Plan base;
@@ -69,6 +75,7 @@ final class IngredientDraw {
     known = given.known(base.store().kind());
 
     for (IngredientDefinition one : known.values()) {
+      tablesOf.put(one.name(), FewerIngredients.tables(known, one.name()));
       boolean comesAlong = one.always() && !one.requires().isEmpty();
       if (!given.names().contains(one.name()) && !comesAlong) {
         whyNot(one)
@@ -101,43 +108,36 @@ final class IngredientDraw {
    * the cheap kinds a seed takes a share that it draws too: sparse seeds give each ingredient many
    * turns, and dense ones try many pairs.
    */
-  Plan plan(long seed) {
+  synchronized Plan plan(long seed) {
     Random random = new Random(new SplittableRandom(seed).split().nextLong());
-    List<String> use = new ArrayList<>(given.names());
+    Hand hand = new Hand(random);
     drawable.stream()
         .map(IngredientDefinition::group)
         .filter(group -> !group.isEmpty())
         .distinct()
-        .forEach(group -> add(use, 1, one -> one.group().equals(group), random));
-    // The tables take turns, with a turn for none, so that a short campaign meets each of them.
-    List<IngredientDefinition> tables = drawable.stream().filter(is(Kind.TABLE)).toList();
-    int turn = Math.floorMod(seed, tables.size() + 1);
-    if (turn < tables.size()) {
-      add(use, 1, tables.get(turn)::equals, random);
-      add(
-          use,
-          random.nextInt(MOST_TABLES),
-          is(Kind.TABLE).and(one -> !use.contains(one.name())),
-          random);
+        .forEach(group -> hand.add(1, one -> one.group().equals(group)));
+    if (random.nextInt(WITHOUT_TABLES) > 0) {
+      hand.add(1 + random.nextInt(MOST_TABLES), is(Kind.TABLE));
     }
     boolean spelled =
         random.nextInt(UNSPELLED) > 0
             && given.use().stream().noneMatch(one -> one.kind() == Kind.SPELLING);
-    addShare(use, spelled ? random.nextDouble(0.15, 0.85) : 0, is(Kind.SPELLING), random);
-    addShare(use, random.nextDouble(0.85), is(Kind.SHAPE), random);
-    addShare(use, random.nextDouble(0.5), is(Kind.STATEMENT).or(is(Kind.COMPANION)), random);
-    add(use, random.nextInt(MOST_JOBS + 1), is(Kind.UPKEEP), random);
-    add(
-        use,
-        random.nextInt(MOST_LONE_SETTINGS + 1),
-        is(Kind.SETTING).and(one -> one.group().isEmpty()),
-        random);
-    addShare(
-        use,
-        random.nextDouble(0.4, 0.9),
-        one -> !one.requires().isEmpty() && (spelled || one.kind() != Kind.SPELLING),
-        random);
-    return use.equals(given.names()) ? base : fitted(using(use)).plan();
+    hand.addShare(spelled ? random.nextDouble(0.15, 0.85) : 0, is(Kind.SPELLING));
+    hand.addShare(random.nextDouble(0.85), is(Kind.SHAPE));
+    hand.addShare(random.nextDouble(0.5), is(Kind.STATEMENT).or(is(Kind.COMPANION)));
+    hand.add(random.nextInt(MOST_JOBS + 1), is(Kind.UPKEEP));
+    hand.add(
+        random.nextInt(MOST_LONE_SETTINGS + 1), is(Kind.SETTING).and(one -> one.group().isEmpty()));
+    // What requires fewer comes first, so that a shape can be followed by what is made for it.
+    double share = random.nextDouble(0.4, 0.9);
+    drawable.stream()
+        .filter(one -> !one.requires().isEmpty() && (spelled || one.kind() != Kind.SPELLING))
+        .collect(
+            Collectors.groupingBy(one -> required(one).size(), TreeMap::new, Collectors.toSet()))
+        .values()
+        .forEach(level -> hand.addShare(share, level::contains));
+    tried.began(seed, hand.use);
+    return hand.use.equals(given.names()) ? base : fitted(using(hand.use)).plan();
   }
 
   /** Whether a seed's plan has drawn the kind of its cluster, on which its faults depend. */
@@ -146,24 +146,95 @@ final class IngredientDraw {
         .anyMatch(one -> one.group().equals(CLUSTER) && !given.names().contains(one.name()));
   }
 
-  /** Takes note of how a seed has ended. */
-  synchronized void learn(Plan plan, boolean failed) {
-    Stream.concat(Stream.of(EVERY_RUN), plan.store().ingredients().names().stream())
-        .forEach(name -> (failed ? failures : passes).merge(name, 1, Integer::sum));
+  /** Takes note of how a seed has ended, also in an earlier start of the campaign. */
+  synchronized void learn(RunResult result) {
+    Set<String> names = result.ingredients().keySet();
+    String failure = result.failure();
+    if (result.verdict() == Verdict.PASS) {
+      tried.passed(result.seed(), names);
+    } else if (failure != null && !names.isEmpty()) {
+      Set<String> tables = FewerIngredients.tablesOf(known, failure);
+      List<IngredientDefinition> bearing =
+          drawable.stream()
+              .filter(one -> names.contains(one.name()))
+              .filter(one -> one.kind() == Kind.SETTING || tables.equals(tablesOf.get(one.name())))
+              .toList();
+      // A seed needs one of each group, so those are conditions of a failure and never its cause.
+      tried.failed(
+          result.seed(),
+          bearing.stream().map(IngredientDefinition::name).toList(),
+          bearing.stream()
+              .filter(one -> one.group().isEmpty())
+              .map(IngredientDefinition::name)
+              .toList());
+    }
   }
 
-  /**
-   * A failure ends its run, and so hides what else that run would have shown. So an ingredient with
-   * which runs pass less often than others is drawn less often from then on.
-   */
-  private synchronized double chance(IngredientDefinition one) {
-    double share = passRate(one.name()) / passRate(EVERY_RUN);
-    return one.group().isEmpty() ? Math.max(LEAST_CHANCE, Math.min(1, Math.pow(share, 3))) : 1;
-  }
+  /** The ingredients of one seed, while they are drawn. */
+  private final class Hand {
+    private final List<String> use = new ArrayList<>(given.names());
+    private final Map<String, BitSet> seedsWith = tried.seedsWithEach();
+    private final Map<String, Double> risks = tried.risks();
+    private final Random random;
 
-  private double passRate(String name) {
-    double passed = passes.getOrDefault(name, 0) + 1.0;
-    return passed / (passed + failures.getOrDefault(name, 0));
+    Hand(Random random) {
+      this.random = random;
+    }
+
+    void addShare(double share, Predicate<IngredientDefinition> from) {
+      add((int) (share * lots(from).count() + random.nextDouble()), from);
+    }
+
+    /** Each time it takes the one that has least often been with those which the seed has. */
+    void add(int count, Predicate<IngredientDefinition> from) {
+      Map<IngredientDefinition, Double> luck = new LinkedHashMap<>();
+      lots(from)
+          .filter(one -> random.nextDouble() < chance(one))
+          .forEach(one -> luck.put(one, random.nextDouble()));
+      int wanted = use.size() + count;
+      while (use.size() < wanted && !luck.isEmpty()) {
+        IngredientDefinition best =
+            Collections.max(
+                    luck.entrySet(),
+                    Comparator.comparingDouble(lot -> novelty(lot.getKey(), lot.getValue())))
+                .getKey();
+        luck.remove(best);
+        if (objection(use, best.name()).isEmpty()) {
+          use.add(best.name());
+        }
+      }
+    }
+
+    private Stream<IngredientDefinition> lots(Predicate<IngredientDefinition> from) {
+      return drawable.stream().filter(from).filter(one -> use.containsAll(one.requires()));
+    }
+
+    /** A failure hides what else its run would have shown, so its likely cause is kept out. */
+    private double chance(IngredientDefinition one) {
+      return Math.max(LEAST_CHANCE, Math.pow(1 - risks.getOrDefault(one.name(), 0.0), 6));
+    }
+
+    /** A pair counts for less with each seed that had it. Luck is worth up to one such seed. */
+    private double novelty(IngredientDefinition one, double luck) {
+      BitSet own = seedsWith.getOrDefault(one.name(), new BitSet());
+      return Stream.concat(Stream.of(one.name()), use.stream())
+          .filter(other -> canMeet(one, other))
+          .mapToDouble(
+              other -> {
+                BitSet both = (BitSet) own.clone();
+                both.and(seedsWith.getOrDefault(other, new BitSet()));
+                return one.weight() / (both.cardinality() + 2 - luck);
+              })
+          .average()
+          .orElseThrow();
+    }
+
+    /** What is made for one table has no bearing on another, or on the bank. */
+    private boolean canMeet(IngredientDefinition one, String name) {
+      return one.kind() == Kind.SETTING
+          || Objects.requireNonNull(known.get(name)).kind() == Kind.SETTING
+          || Objects.equals(tablesOf.get(one.name()), tablesOf.get(name));
+    }
   }
 
   private PlanFile fitted(PlanFile drawn) {
@@ -181,41 +252,11 @@ final class IngredientDraw {
     return one -> one.kind() == kind && one.requires().isEmpty();
   }
 
-  /** What requires fewer comes first, so that a shape can be followed by what is made for it. */
-  private void addShare(
-      List<String> use, double share, Predicate<IngredientDefinition> from, Random random) {
-    List<IngredientDefinition> lots = new ArrayList<>(drawable.stream().filter(from).toList());
-    Collections.shuffle(lots, random);
-    lots.sort(Comparator.comparingInt(one -> required(one).size()));
-    for (IngredientDefinition one : lots) {
-      if (random.nextDouble() < share * chance(one)
-          && use.containsAll(one.requires())
-          && objection(use, one.name()).isEmpty()) {
-        use.add(one.name());
-      }
-    }
-  }
-
   /** All that it requires, directly or not, apart from what the plan uses anyway. */
   private List<String> required(IngredientDefinition one) {
     List<String> all = new ArrayList<>(Ingredients.required(known, one.name()));
     all.removeAll(given.names());
     return all;
-  }
-
-  private void add(
-      List<String> use, int count, Predicate<IngredientDefinition> from, Random random) {
-    List<String> lots = new ArrayList<>();
-    drawable.stream()
-        .filter(from.and(one -> random.nextDouble() < chance(one)))
-        .forEach(one -> lots.addAll(Collections.nCopies(one.weight(), one.name())));
-    Collections.shuffle(lots, random);
-    int wanted = use.size() + count;
-    for (String name : lots.stream().distinct().toList()) {
-      if (use.size() < wanted && objection(use, name).isEmpty()) {
-        use.add(name);
-      }
-    }
   }
 
   private Optional<String> whyNot(IngredientDefinition one) {

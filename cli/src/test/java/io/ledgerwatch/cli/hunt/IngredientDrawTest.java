@@ -2,11 +2,17 @@ package io.ledgerwatch.cli.hunt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
+import io.ledgerwatch.report.RunFigures;
+import io.ledgerwatch.report.view.RunResult;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The ingredients that a campaign draws, and those that a shrink drops. No server is needed. */
@@ -134,9 +140,40 @@ class IngredientDrawTest {
                 .count();
     long before = seedsWithIt.getAsLong();
 
-    plans(BASE).forEach(plan -> draw.learn(plan, names(plan).contains("dear")));
+    for (long seed = 201; seed <= 240; seed++) {
+      List<String> names = names(draw.plan(seed));
+      draw.learn(result(seed, names, names.contains("dear") ? "missing-leg" : null));
+    }
 
     assertThat(seedsWithIt.getAsLong()).isBetween(1L, before / 3);
+  }
+
+  /** Independent draws would meet about ten. */
+  @Test
+  void sixteenSeedsMeetNearlyAllSixteenPairsOfTwoGroups() {
+    PlanFile file = PlanFile.of("plan", "");
+    for (int i = 1; i <= 4; i++) {
+      String setting = "ingredients.define.%s-%d={kind='setting', group='%1$s', needs={'%s'=%2$d0}}";
+      file = file.set(setting.formatted("size", i, "bank.accounts"));
+      file = file.set(setting.formatted("amount", i, "load.max_amount"));
+    }
+
+    assertThat(plans(file).stream().limit(16).map(IngredientDrawTest::names).distinct()).hasSizeGreaterThan(13);
+  }
+
+  @Test
+  void anIngredientThatExplainsEveryFailureClearsThoseThatWereWithIt() {
+    Map<String, Double> risks =
+        Suspects.risks(
+            List.of(List.of("cleared"), List.of("unrelated"), List.of("unrelated")),
+            List.of(
+                List.of("culprit", "cleared"),
+                List.of("culprit", "bystander"),
+                List.of("culprit", "another")));
+
+    assertThat(risks.remove("culprit")).isGreaterThan(0.5);
+    assertThat(risks).containsOnlyKeys("cleared", "bystander", "another");
+    assertThat(risks.values()).allMatch(risk -> risk < 0.1);
   }
 
   @Test
@@ -152,6 +189,24 @@ class IngredientDrawTest {
     Plan ofTheBank = FewerIngredients.of(plan, "missing-leg-7-primary").get(0);
     assertThat(names(ofTheBank)).containsExactly("merge", "small-cache");
     assertThat(ofTheBank.toToml()).doesNotContain("wallet");
+  }
+
+  private static RunResult result(long seed, List<String> names, @Nullable String failure) {
+    return new RunResult(
+        "seed-" + seed,
+        failure == null ? Verdict.PASS : Verdict.FAIL,
+        seed,
+        failure,
+        "",
+        List.of(),
+        Map.of(),
+        names.stream().collect(Collectors.toMap(name -> name, name -> 1L)),
+        Map.of(),
+        null,
+        0,
+        0,
+        0,
+        RunFigures.NONE);
   }
 
   private static List<Plan> plans(PlanFile file) {
