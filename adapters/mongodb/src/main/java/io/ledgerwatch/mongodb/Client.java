@@ -408,15 +408,17 @@ final class Client implements AutoCloseable {
               : OptionalLong.empty();
       List<BsonDocument> documents = new ArrayList<>(batch(cursor));
       while (cursor.getInt64("id").getValue() != 0) {
-        BsonDocument more =
-            new BsonDocument("getMore", cursor.getInt64("id"))
-                .append("collection", command.get(command.getFirstKey()));
-        cursor = run(session, database, more).getDocument("cursor");
+        cursor = run(session, database, getMore(command, cursor)).getDocument("cursor");
         documents.addAll(batch(cursor));
       }
       return new Batches(
           documents, at, reply.getTimestamp("operationTime", new BsonTimestamp()).getValue());
     }
+  }
+
+  static BsonDocument getMore(BsonDocument query, BsonDocument cursor) {
+    return new BsonDocument("getMore", cursor.getInt64("id"))
+        .append("collection", query.get(query.getFirstKey()));
   }
 
   /** An aggregation, because a plain find on a missing collection does not say when it read. */

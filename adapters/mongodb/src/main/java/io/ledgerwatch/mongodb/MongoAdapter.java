@@ -121,7 +121,7 @@ public final class MongoAdapter implements StoreAdapter {
                 : super.promises();
           }
         };
-    return new WithStatements(set, members, settings.ingredients());
+    return WithStatements.ofMembers(set, members, settings.ingredients());
   }
 
   @Override

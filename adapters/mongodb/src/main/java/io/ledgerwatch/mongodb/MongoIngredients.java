@@ -1,16 +1,20 @@
 package io.ledgerwatch.mongodb;
 
+import io.ledgerwatch.api.BankStatement.Reply;
 import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.api.IngredientSupport;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Blanks;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 
@@ -21,15 +25,14 @@ import org.bson.BsonDocument;
 final class MongoIngredients implements IngredientSupport {
   private static final SortedMap<Long, Long> SAMPLE_LEGS = new TreeMap<>(Map.of(0L, -1L, 1L, 1L));
 
+  /** As its first entry, this makes one transaction of a job. */
+  private static final Pattern BEGIN = Pattern.compile("\\{\\s*\"?startTransaction\"?\\s*:\\s*1\\s*}");
+
   @Override
   public void validate(StoreSettings settings) {
     SpelledCommands commands = new SpelledCommands(Client.rows(settings));
     for (Ingredient one : settings.ingredients()) {
       one.requireNoPicks();
-      if (one.kind() == Ingredient.Kind.STATEMENT && MongoOptions.of(settings).shards() > 0) {
-        throw new IllegalArgumentException(
-            "only the members of a replica set are asked statements");
-      }
       if (one.kind() == Ingredient.Kind.SPELLING) {
         commands.transfer(one, SAMPLE_LEGS, command -> requireOpenEnded(one, command));
       } else {
@@ -51,7 +54,8 @@ final class MongoIngredients implements IngredientSupport {
 
   @Override
   public Session open(StoreSettings settings) {
-    return new OnPrimary(Client.toPrimary(settings, Client.SLOW), settings.layout().sharded());
+    Client primary = Client.toPrimary(settings, Client.SLOW);
+    return new OnPrimary(primary, new AbandonedSessions(primary), settings.layout().sharded());
   }
 
   private static BsonDocument requireOpenEnded(Ingredient spelling, BsonDocument command) {
@@ -73,7 +77,7 @@ final class MongoIngredients implements IngredientSupport {
     return words;
   }
 
-  private record OnPrimary(Client primary, boolean sharded) implements Session {
+  private record OnPrimary(Client primary, AbandonedSessions abandoned, boolean sharded) implements Session {
     @Override
     public boolean apply(Ingredient ingredient) {
       SpelledCommands commands = new SpelledCommands(primary.rows());
@@ -82,16 +86,37 @@ final class MongoIngredients implements IngredientSupport {
         return true;
       }
       if (ingredient.kind() == Ingredient.Kind.STATEMENT) {
-        if (sharded) {
-          require("only the members of a replica set are asked statements");
-        }
-        return !WithStatements.ask(primary, ingredient).answers().isEmpty();
+        Reply reply =
+            sharded
+                ? WithStatements.askInTransaction(primary, abandoned, ingredient)
+                : WithStatements.ask(primary, ingredient);
+        return !reply.answers().isEmpty();
       }
+      if (!isTransaction(ingredient)) {
+        send(commands, ingredient, ingredient.sql(), primary::run);
+        return true;
+      }
+      try (Transaction open = new Transaction(primary, abandoned, Optional.of("snapshot"))) {
+        send(commands, ingredient, ingredient.sql().subList(1, ingredient.sql().size()), open::run);
+        open.commitOrFail();
+      }
+      return true;
+    }
+
+    private static boolean isTransaction(Ingredient job) {
+      return BEGIN.matcher(job.sql().get(0)).matches();
+    }
+
+    private void send(
+        SpelledCommands commands,
+        Ingredient ingredient,
+        List<String> texts,
+        BiFunction<String, BsonDocument, BsonDocument> run) {
       Slice slice = sharded ? Slice.draw(primary, new SplittableRandom()) : new Slice(0, 1, "", "");
       UnaryOperator<BsonDocument> send =
-          SpelledCommands.pausing(command -> primary.run(commands.takeDatabase(command), command));
+          SpelledCommands.pausing(command -> run.apply(commands.takeDatabase(command), command));
       Map<String, String> words = words(commands, slice);
-      for (String text : ingredient.sql()) {
+      for (String text : texts) {
         try {
           String filled = Blanks.fill(ingredient, Ingredient.text(text), words);
           BsonDocument reply = send.apply(SpelledCommands.parse(ingredient, filled));
@@ -107,12 +132,10 @@ final class MongoIngredients implements IngredientSupport {
           }
         }
       }
-      return true;
     }
 
     private void rehearse(SpelledCommands commands, Ingredient spelling) {
-      try (AbandonedSessions abandoned = new AbandonedSessions(primary);
-          Transaction open = new Transaction(primary, abandoned, Optional.empty())) {
+      try (Transaction open = new Transaction(primary, abandoned, Optional.empty())) {
         require(open.spell(commands, spelling, SAMPLE_LEGS));
         open.abort();
       }
@@ -126,6 +149,7 @@ final class MongoIngredients implements IngredientSupport {
 
     @Override
     public void close() {
+      abandoned.close();
       primary.close();
     }
   }

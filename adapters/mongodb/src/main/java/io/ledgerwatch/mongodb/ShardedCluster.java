@@ -53,7 +53,7 @@ final class ShardedCluster implements Sharding {
         options.majority()
             ? List.of()
             : sets(settings).stream().map(shard -> Client.toPrimary(shard, Client.QUICK)).toList();
-    return new ShardedStore(
+    Store store = new ShardedStore(
         shards.names(),
         shards.copies(),
         new Chunks(readConcern -> ChunkMap.read(routers, readConcern), shards),
@@ -66,6 +66,7 @@ final class ShardedCluster implements Sharding {
         shards.close();
       }
     };
+    return WithStatements.ofRouters(store, routers, settings.ingredients());
   }
 
   /**

@@ -24,14 +24,16 @@ record SpelledCommands(MongoNamespace rows) {
   /** No command of the server's: the client waits for up to so many milliseconds. */
   private static final String PAUSE = "pause";
 
-  /** The blanks that every kind has. Each stands inside a string's quotes. */
+  /** The blanks that every kind has. Each but the numbers stands inside a string's quotes. */
   Map<String, String> words() {
-    String random = Long.toHexString(ThreadLocalRandom.current().nextLong());
+    ThreadLocalRandom random = ThreadLocalRandom.current();
     return new HashMap<>(
         Map.of(
             "rows", escaped(rows.getCollectionName()),
             "database", escaped(rows.getDatabaseName()),
-            "random", random));
+            "random", Long.toHexString(random.nextLong()),
+"number", Integer.toString(random.nextInt(100)),
+"other", Integer.toString(random.nextInt(100))));
   }
 
   /**

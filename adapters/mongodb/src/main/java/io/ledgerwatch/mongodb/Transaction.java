@@ -4,6 +4,7 @@ import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
 import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.api.StoreException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,22 @@ final class Transaction implements AutoCloseable {
         spelling,
         legs,
         SpelledCommands.pausing(command -> run(commands.takeDatabase(command), command)));
+  }
+
+  /** Runs a query, and follows its cursor to the end. */
+  List<BsonDocument> query(String database, BsonDocument command) {
+    BsonDocument cursor = run(database, command).getDocument("cursor");
+    List<BsonDocument> documents = new ArrayList<>(Client.batch(cursor));
+    while (cursor.getInt64("id").getValue() != 0) {
+      cursor = run(database, Client.getMore(command, cursor)).getDocument("cursor");
+      documents.addAll(Client.batch(cursor));
+    }
+    return documents;
+  }
+
+  /** Commits on a majority. */
+  void commitOrFail() {
+    end("commitTransaction", MongoOptions.onMajority());
   }
 
   /** Whether every statement found its row. If not, the transaction is over. */
@@ -128,7 +145,7 @@ final class Transaction implements AutoCloseable {
     return run(primary.rows().getDatabaseName(), command);
   }
 
-  private BsonDocument run(String database, BsonDocument command) {
+  BsonDocument run(String database, BsonDocument command) {
     within(command);
     if (!started) {
       started = true;
