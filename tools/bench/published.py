@@ -21,12 +21,17 @@ class Bug:
     control: str = ""
     control_keys: tuple[str, ...] = ()
     disputed: bool = False
+    rivals: str = ""
 
     def fits(self, failure: str, names: Iterable[str]) -> bool:
         names = list(names)
         return bool(re.match(self.failure, failure)) and all(
             any(re.fullmatch(pattern, name) for name in names) for pattern in self.ingredients
         )
+
+    def has_rival(self, names: Iterable[str]) -> bool:
+        """Whether a seed has an ingredient that fails in the same way through another known bug."""
+        return any(re.fullmatch(self.rivals, name) for name in names)
 
 
 # Each store's package on conda-forge, and its server. A release with no number is on the path.
@@ -38,6 +43,8 @@ STORES = {
 
 STATEMENT = "wrong-statement"
 MONEY = f"(?!{STATEMENT})"
+UNION = "update-from-(union|table)"
+MOVING_KEY = "clustered-by-balance"
 JOURNAL = ("store.options.journal=true",)
 GALERA = "store.options.replication=galera"
 UNFLUSHED = "store.settings.innodb_flush_log_at_trx_commit"
@@ -50,6 +57,7 @@ BUGS = [
         ("update-(from|by|in|with)-(?!union).*",),
         MONEY,
         control="postgresql-18.6",
+        rivals=UNION,
     ),
     Bug(
         "pg-merge-hot-row",
@@ -57,6 +65,7 @@ BUGS = [
         ("merge.*",),
         MONEY,
         control="postgresql-15.20",
+        rivals=UNION,
     ),
     Bug(
         "pg-returning-old",
@@ -64,6 +73,7 @@ BUGS = [
         ("returning-old", "before-trigger"),
         MONEY,
         control="postgresql-18.6",
+        rivals=UNION,
     ),
     Bug(
         "pg-on-conflict-skew",
@@ -71,6 +81,7 @@ BUGS = [
         ("deposit-after-(insert|upsert)",),
         f"{STATEMENT}-each-deposit",
         control="postgresql-15.20",
+        rivals="deposit-after-address-range",
     ),
     Bug(
         "pg-serializable-insert-skew",
@@ -94,6 +105,7 @@ BUGS = [
         ("vacuum-entries", "no-standby-feedback|replace-.*"),
         f"{STATEMENT}-(entries-are-found|counts|slow-reader)",
         control="postgresql-15.20",
+        rivals="migrate-entries",
     ),
     Bug(
         "pg-publication-add-table",
@@ -113,10 +125,18 @@ BUGS = [
         "mysql-online-rebuild",
         "mysql-8.4.2",
         ("optimize.*|.*in-place",),
-        "damaged-row|wrong-statement",
+        f"damaged-row|{STATEMENT}-(entries|totals|counts)",
         control="mysql-9.6.0",
+        rivals=MOVING_KEY,
     ),
-    Bug("mysql-xa-crash", "mysql-8.0.29", ("two-phase.*",), control="mysql-8.4.2"),
+    Bug(
+        "mysql-xa-crash",
+        "mysql-8.0.29",
+        ("two-phase.*",),
+        MONEY,
+        control="mysql-8.4.2",
+        rivals=MOVING_KEY,
+    ),
     Bug("mongodb-unique-index", "mongodb-5.0.1", ("requests",), STATEMENT, control="mongodb-5.0.3"),
     Bug(
         "mongodb-chunk-move",

@@ -10,9 +10,12 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from fnmatch import fnmatch
-from itertools import groupby
 from pathlib import Path
+from queue import Queue
 from typing import Any
 
 from published import BUGS, STORES, Bug
@@ -20,15 +23,36 @@ from published import BUGS, STORES, Bug
 RATE = 500
 SEEDS = 5_000
 CONTROL_RUNS = 2
+CORES_A_LANE = 8
 PIPELINES = Path("examples/followers")
 
 Result = dict[str, Any]
+
+INSTALLING = threading.Lock()
+
+
+def install(release: str, releases: Path) -> Path:
+    """Gives the path of a release's server."""
+    store, _, number = release.partition("-")
+    package, server = STORES[store]
+    home = releases.resolve() / release
+    with INSTALLING:
+        if not (home / "bin" / server).exists():
+            create = ["micromamba", "create", "-q", "-y", "-p", home, "-c", "conda-forge"]
+            subprocess.run([*create, f"{package}={number}"], check=True, stdout=sys.stderr)
+    return home / "bin" / server
+
+
+def is_packaged(release: str) -> bool:
+    return "-" in release and release.partition("-")[0] in STORES
 
 
 class Hunt:
     """One campaign, whose plan names the store, its server, a rate and what its bugs ask for."""
 
-    def __init__(self, bugs: list[Bug], folder: Path, options: argparse.Namespace) -> None:
+    def __init__(self, bugs: list[Bug], cores: str, options: argparse.Namespace) -> None:
+        folder = options.out / bugs[0].name
+        self.cores = cores
         self.open = list(bugs)
         self.folder = folder
         self.options = options
@@ -53,7 +77,7 @@ class Hunt:
 
     def run(self) -> dict[str, str]:
         """The campaign rests during a proof, whose time does not count."""
-        while self.open and self.minutes() < self.options.minutes:
+        while self.open and self.minutes() < self.options.minutes and self.seconds_left() > 0:
             before = len(self.results())
             self.campaign()
             for bug, result in self.suspects():
@@ -63,10 +87,13 @@ class Hunt:
             if len(self.results()) == before:
                 break
         seeds = len(self.results())
-        missed = f"no | none in {self.minutes():.0f}, with {seeds} seeds | "
+        missed = f"no | none in {self.minutes():.1f}, {seeds} seeds"
         if not seeds:
-            missed = "no | | the campaign was refused or did not start"
+            missed = "no | did not start" if self.seconds_left() > 0 else "not tried |"
         return {bug.name: missed for bug in self.open} | self.rows
+
+    def seconds_left(self) -> float:
+        return float(self.options.deadline - time.monotonic())
 
     def campaign(self) -> None:
         """Goes on until the time is up, or each bug that is still open has a suspect."""
@@ -96,14 +123,15 @@ class Hunt:
             and result["at_millis"] <= self.options.minutes * 60_000
             and (bug.name, result["name"]) not in self.tried
             and bug.fits(result["failure"], result["ingredients"])
+            and not (self.options.no_proof and bug.has_rival(result["ingredients"]))
         ]
 
     def judge(self, bug: Bug, result: Result) -> None:
         proof = "not proved" if self.options.no_proof else self.proof(bug, result)
-        print(f"{bug.name}: {result['name']}: {proof or 'another failure'}", file=sys.stderr)
+        print(f"{bug.name}: {result['name']}: {proof or 'another failure'}\n", end="", flush=True)
         if proof:
             word = "suspected" if self.options.no_proof else "yes"
-            self.rows[bug.name] = f"{word} | {result['at_millis'] / 60_000:.1f} | {proof}"
+            self.rows[bug.name] = f"{word} | {result['at_millis'] / 60_000:.1f}"
             self.open.remove(bug)
 
     def proof(self, bug: Bug, result: Result) -> str:
@@ -132,26 +160,23 @@ class Hunt:
         return ", ".join(f"`{name}`" for name in names) or "no ingredient"
 
     def sets(self, release: str, keys: tuple[str, ...]) -> list[str]:
-        server = [f"store.options.binary={self.install(release)}"] if "-" in release else []
-        return [f"--set={key}" for key in [*server, *keys]]
-
-    def install(self, release: str) -> Path:
-        store, _, number = release.partition("-")
-        package, server = STORES[store]
-        home = self.options.releases.resolve() / release
-        if not (home / "bin" / server).exists():
-            create = ["micromamba", "create", "-q", "-y", "-p", home, "-c", "conda-forge"]
-            subprocess.run([*create, f"{package}={number}"], check=True, stdout=sys.stderr)
-        return home / "bin" / server
+        if is_packaged(release):
+            keys = (f"store.options.binary={install(release, self.options.releases)}", *keys)
+        return [f"--set={key}" for key in keys]
 
     def start(self, *arguments: Any, stdout: int | None = None) -> subprocess.Popen[bytes]:
+        """The process is told to stop at the deadline."""
         with open(self.folder / "log", "a") as log:
-            return subprocess.Popen(
-                ["taskset", "-c", self.options.cores, *self.command(arguments)],
+            process = subprocess.Popen(
+                ["taskset", "-c", self.cores, *self.command(arguments)],
                 stdin=subprocess.DEVNULL,
                 stdout=stdout or log,
                 stderr=log,
             )
+        timer = threading.Timer(self.seconds_left(), process.terminate)
+        timer.daemon = True
+        timer.start()
+        return process
 
 
 class PipelineHunt(Hunt):
@@ -188,10 +213,14 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument("--shrink-minutes", type=float, default=10, help="default: 10")
     parser.add_argument("--no-proof", action="store_true", help="skips the shrinks and controls")
     parser.add_argument(
+        "--within", type=float, default=24 * 60, metavar="MINUTES", help="for all of it together"
+    )
+    parser.add_argument("--install", action="store_true", help="only installs the releases")
+    parser.add_argument(
         "--cores",
-        default=",".join(map(str, sorted(os.sched_getaffinity(0))[:8])),
+        action="append",
         metavar="LIST",
-        help="as for taskset; default: the first eight",
+        help="as for taskset; give several for campaigns side by side; default: each eight cores",
     )
     parser.add_argument("--jobs", type=int, help="runs at once; default: the campaign's own")
     parser.add_argument(
@@ -209,24 +238,47 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     return options
 
 
-def campaign_of(bug: Bug) -> tuple[str, tuple[str, ...]]:
-    return bug.release, bug.plan
+def lanes_of_this_machine() -> list[str]:
+    cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
+    starts = range(0, max(1, len(cores) - CORES_A_LANE + 1), CORES_A_LANE)
+    return [",".join(cores[start : start + CORES_A_LANE]) for start in starts]
+
+
+def hunt(bugs: list[Bug], lanes: Queue[str], options: argparse.Namespace) -> dict[str, str]:
+    cores = lanes.get()
+    try:
+        kind = PipelineHunt if bugs[0].release.startswith("debezium") else Hunt
+        return kind(bugs, cores, options).run()
+    except subprocess.CalledProcessError as failure:
+        return {bug.name: f"no | {failure.cmd[-1]} was not installed" for bug in bugs}
+    finally:
+        lanes.put(cores)
 
 
 def main(arguments: list[str]) -> int:
     options = parse(arguments)
-    chosen = [bug for bug in BUGS if any(fnmatch(bug.name, one) for one in options.patterns)]
-    out = options.out or Path(tempfile.mkdtemp(prefix="ledgerwatch-real-bugs-"))
-    print(f"the campaigns are in {out}", file=sys.stderr)
-    rows: dict[str, str] = {}
-    for (release, _), group in groupby(sorted(chosen, key=campaign_of), campaign_of):
-        bugs = list(group)
-        try:
-            hunt = PipelineHunt if release.startswith("debezium") else Hunt
-            rows |= hunt(bugs, out / bugs[0].name, options).run()
-        except subprocess.CalledProcessError as failure:
-            rows |= {bug.name: f"no | | {failure.cmd[-1]} was not installed" for bug in bugs}
-    print("| bug | release | found | minutes | the shrunk plan has |\n|---|---|---|---|---|")
+    chosen = [bug for one in options.patterns for bug in BUGS if fnmatch(bug.name, one)]
+    chosen = list(dict.fromkeys(chosen))
+    if options.install:
+        controls = [] if options.no_proof else [bug.control for bug in chosen]
+        for release in filter(is_packaged, [bug.release for bug in chosen] + controls):
+            install(release, options.releases)
+        return 0
+
+    options.out = options.out or Path(tempfile.mkdtemp(prefix="ledgerwatch-real-bugs-"))
+    options.deadline = time.monotonic() + options.within * 60
+    print(f"the campaigns are in {options.out}", flush=True)
+    campaigns: dict[tuple[str, tuple[str, ...]], list[Bug]] = {}
+    for bug in chosen:
+        campaigns.setdefault((bug.release, bug.plan), []).append(bug)
+    lanes: Queue[str] = Queue()
+    for cores in options.cores or lanes_of_this_machine():
+        lanes.put(cores)
+    with ThreadPoolExecutor(lanes.qsize()) as pool:
+        found = pool.map(lambda bugs: hunt(bugs, lanes, options), campaigns.values())
+        rows = {name: row for some in found for name, row in some.items()}
+
+    print("| bug | release | found | minutes |\n|---|---|---|---|")
     for bug in chosen:
         print(f"| {bug.name}{' (disputed)' * bug.disputed} | {bug.release} | {rows[bug.name]} |")
     return 0
