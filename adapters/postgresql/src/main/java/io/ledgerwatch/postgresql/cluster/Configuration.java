@@ -32,6 +32,9 @@ final class Configuration {
       max_connections = 400
       max_wal_senders = 40
       max_replication_slots = 40
+      # Ingredients add subscriptions, each with workers of its own.
+      max_worker_processes = 20
+      max_logical_replication_workers = 12
       shared_buffers = 512MB
       max_wal_size = 4GB
       log_line_prefix = '%m [%p] '
