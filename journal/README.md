@@ -194,6 +194,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 - [A read that looks wrong is a saved suspicion](suspicions.md)
 - [A campaign draws ingredients](ingredients.md)
 - [Ingredients on MySQL, MariaDB, etcd and MongoDB](ingredients-on-other-stores.md)
+- [More of each manual, and a draw that remembers](wider-ingredients.md)
 - [Statements, and tables with rules of their own](statements-and-further-tables.md)
 - [Answers in hand](answers-in-hand.md)
 - [Naming the first commit that a rebuilt or restored copy has lost](commits-lost-across-a-break.md)

@@ -108,7 +108,9 @@ final class MongoWriter implements Writer {
       BsonArray updates = new BsonArray();
       BsonArray deletes = new BsonArray();
       for (int i = batch.firstWrite(transaction); i < batch.endWrite(transaction); i++) {
-        if (!style.writesDifferences() || !accounts.contains(i)) {
+        // A hold is inserted or deleted, which is no difference.
+        boolean updated = batch.expected().get(i) != null && batch.values().get(i) != null;
+        if (!style.writesDifferences() || !accounts.contains(i) || !updated) {
           addConditional(batch, i, updates, deletes);
         } else if (!addMoved(batch, i, balances.get(name(batch, i)), updates)) {
           open.abort();

@@ -82,7 +82,7 @@ final class FewerIngredients {
 
   /** Dropping such a setting would make the bank larger, so it goes with the accounts instead. */
   private static boolean isSize(IngredientDefinition one) {
-    return one.kind() == Kind.SETTING && one.needs().containsKey("bank.accounts");
+    return one.kind() == Kind.SETTING && one.needs().keySet().equals(Set.of("bank.accounts"));
   }
 
   /**

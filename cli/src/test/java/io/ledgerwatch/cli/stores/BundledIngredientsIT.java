@@ -52,6 +52,24 @@ class BundledIngredientsIT {
   }
 
   @Test
+  void holdsCommitBesideASpellingOnMongodbAndACompanionIsOneTransaction() throws Exception {
+    Program.assumeInstalled("mongod");
+    try (Run run =
+        Run.openEnded(
+            dir,
+            "mongodb.toml",
+            "ingredients.use=['increment', 'holds', 'orders']",
+            "bank.accounts=100",
+            "load.skew=0",
+            "pass.min_load=0")) {
+      run.awaitLoad();
+
+      assertThat(run.finishAfter(800).expectPass().at("/coverage/ingredients"))
+          .allMatch(one -> one.get("worked").asLong() > 0);
+    }
+  }
+
+  @Test
   void aLegThatMatchesNoDocumentIsCommittedAndFound() throws Exception {
     Program.assumeInstalled("mongod");
     String careless =

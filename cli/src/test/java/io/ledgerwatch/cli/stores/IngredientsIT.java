@@ -19,6 +19,9 @@ import tools.jackson.databind.JsonNode;
 
 /** Runs with ingredients, against real PostgreSQL servers. */
 class IngredientsIT {
+  /** Each try asks another query, so it could meet a bug of the server's planner by chance. */
+  private static final String DRAWS_ITS_QUERY = "reports-agree";
+
   @TempDir Path dir;
 
   @BeforeAll
@@ -65,10 +68,11 @@ class IngredientsIT {
         names(
             all,
             one ->
-                one.kind() == Kind.TABLE
-                    || one.kind() == Kind.STATEMENT
-                    || (one.kind() == Kind.SHAPE && !one.requires().isEmpty()));
-    String never = names(all, one -> one.kind() == Kind.COMPANION);
+                (one.kind() == Kind.TABLE
+                        || (one.kind() == Kind.STATEMENT && (!one.always() || one.requires().isEmpty()))
+                        || (one.kind() == Kind.SHAPE && !one.requires().isEmpty()))
+                    && one.leastRelease().isBelow(new Release(16, 0, 0)));
+    String never = names(all, one -> one.kind() == Kind.COMPANION || one.name().equals(DRAWS_ITS_QUERY));
     try (Run run =
         Run.openEnded(
             dir, "postgresql.toml", "ingredients.use=" + use, "ingredients.never=" + never)) {
