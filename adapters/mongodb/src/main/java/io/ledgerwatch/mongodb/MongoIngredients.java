@@ -26,7 +26,8 @@ final class MongoIngredients implements IngredientSupport {
   private static final SortedMap<Long, Long> SAMPLE_LEGS = new TreeMap<>(Map.of(0L, -1L, 1L, 1L));
 
   /** As its first entry, this makes one transaction of a job. */
-  private static final Pattern BEGIN = Pattern.compile("\\{\\s*\"?startTransaction\"?\\s*:\\s*1\\s*}");
+  private static final Pattern BEGIN =
+      Pattern.compile("\\{\\s*\"?startTransaction\"?\\s*:\\s*1\\s*}");
 
   @Override
   public void validate(StoreSettings settings) {
@@ -77,7 +78,8 @@ final class MongoIngredients implements IngredientSupport {
     return words;
   }
 
-  private record OnPrimary(Client primary, AbandonedSessions abandoned, boolean sharded) implements Session {
+  private record OnPrimary(Client primary, AbandonedSessions abandoned, boolean sharded)
+      implements Session {
     @Override
     public boolean apply(Ingredient ingredient) {
       SpelledCommands commands = new SpelledCommands(primary.rows());

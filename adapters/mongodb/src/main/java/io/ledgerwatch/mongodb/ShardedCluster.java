@@ -53,19 +53,20 @@ final class ShardedCluster implements Sharding {
         options.majority()
             ? List.of()
             : sets(settings).stream().map(shard -> Client.toPrimary(shard, Client.QUICK)).toList();
-    Store store = new ShardedStore(
-        shards.names(),
-        shards.copies(),
-        new Chunks(readConcern -> ChunkMap.read(routers, readConcern), shards),
-        new MongoWriter(routers, primaries, settings),
-        () -> requireSame(ticked, tick(routers)),
-        options.inFlight()) {
-      @Override
-      public void close() {
-        super.close();
-        shards.close();
-      }
-    };
+    Store store =
+        new ShardedStore(
+            shards.names(),
+            shards.copies(),
+            new Chunks(readConcern -> ChunkMap.read(routers, readConcern), shards),
+            new MongoWriter(routers, primaries, settings),
+            () -> requireSame(ticked, tick(routers)),
+            options.inFlight()) {
+          @Override
+          public void close() {
+            super.close();
+            shards.close();
+          }
+        };
     return WithStatements.ofRouters(store, routers, settings.ingredients());
   }
 

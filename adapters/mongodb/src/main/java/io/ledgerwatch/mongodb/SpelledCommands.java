@@ -29,11 +29,16 @@ record SpelledCommands(MongoNamespace rows) {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     return new HashMap<>(
         Map.of(
-            "rows", escaped(rows.getCollectionName()),
-            "database", escaped(rows.getDatabaseName()),
-            "random", Long.toHexString(random.nextLong()),
-"number", Integer.toString(random.nextInt(100)),
-"other", Integer.toString(random.nextInt(100))));
+            "rows",
+            escaped(rows.getCollectionName()),
+            "database",
+            escaped(rows.getDatabaseName()),
+            "random",
+            Long.toHexString(random.nextLong()),
+            "number",
+            Integer.toString(random.nextInt(100)),
+            "other",
+            Integer.toString(random.nextInt(100))));
   }
 
   /**

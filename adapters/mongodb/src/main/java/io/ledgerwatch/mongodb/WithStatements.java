@@ -27,7 +27,8 @@ import org.bson.BsonDocument;
 
 /**
  * Adds the run's statements to a store. Each member of a replica set answers at one cluster time.
- * The routers of a sharded cluster answer in a transaction, since a snapshot outside one can be torn.
+ * The routers of a sharded cluster answer in a transaction, since a snapshot outside one can be
+ * torn.
  */
 final class WithStatements extends ForwardingStore {
   private static final String MARKER = Keys.name(Keys.of(Keys.MARKERS, 0));

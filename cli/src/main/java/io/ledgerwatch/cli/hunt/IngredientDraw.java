@@ -30,8 +30,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Adds a few ingredients to a plan, as a seed and the seeds before it decide. Whether they go together is for the plan's
- * reader and the adapter to say, so a seed gets only what a user could have written.
+ * Adds a few ingredients to a plan, as a seed and the seeds before it decide. Whether they go
+ * together is for the plan's reader and the adapter to say, so a seed gets only what a user could
+ * have written.
  */
 final class IngredientDraw {
   /** One seed in this many has no spelling, and so tests the adapter's own way of writing. */

@@ -44,7 +44,8 @@ final class Suspects {
         }
         double fails = 1 - passes;
         blame.merge(ANYTHING_ELSE, risks.getOrDefault(ANYTHING_ELSE, 0.0) / fails, Double::sum);
-        names.forEach(name -> blame.merge(name, risks.getOrDefault(name, 0.0) / fails, Double::sum));
+        names.forEach(
+            name -> blame.merge(name, risks.getOrDefault(name, 0.0) / fails, Double::sum));
       }
       // One run more than there were, so that a single failure convicts nobody.
       runs.forEach((name, count) -> risks.put(name, blame.getOrDefault(name, 0.0) / (count + 1)));

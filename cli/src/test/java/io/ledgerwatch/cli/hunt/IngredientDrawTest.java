@@ -153,12 +153,14 @@ class IngredientDrawTest {
   void sixteenSeedsMeetNearlyAllSixteenPairsOfTwoGroups() {
     PlanFile file = PlanFile.of("plan", "");
     for (int i = 1; i <= 4; i++) {
-      String setting = "ingredients.define.%s-%d={kind='setting', group='%1$s', needs={'%s'=%2$d0}}";
+      String setting =
+          "ingredients.define.%s-%d={kind='setting', group='%1$s', needs={'%s'=%2$d0}}";
       file = file.set(setting.formatted("size", i, "bank.accounts"));
       file = file.set(setting.formatted("amount", i, "load.max_amount"));
     }
 
-    assertThat(plans(file).stream().limit(16).map(IngredientDrawTest::names).distinct()).hasSizeGreaterThan(13);
+    assertThat(plans(file).stream().limit(16).map(IngredientDrawTest::names).distinct())
+        .hasSizeGreaterThan(13);
   }
 
   @Test

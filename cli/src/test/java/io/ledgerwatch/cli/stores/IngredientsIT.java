@@ -69,10 +69,12 @@ class IngredientsIT {
             all,
             one ->
                 (one.kind() == Kind.TABLE
-                        || (one.kind() == Kind.STATEMENT && (!one.always() || one.requires().isEmpty()))
+                        || (one.kind() == Kind.STATEMENT
+                            && (!one.always() || one.requires().isEmpty()))
                         || (one.kind() == Kind.SHAPE && !one.requires().isEmpty()))
                     && one.leastRelease().isBelow(new Release(16, 0, 0)));
-    String never = names(all, one -> one.kind() == Kind.COMPANION || one.name().equals(DRAWS_ITS_QUERY));
+    String never =
+        names(all, one -> one.kind() == Kind.COMPANION || one.name().equals(DRAWS_ITS_QUERY));
     try (Run run =
         Run.openEnded(
             dir, "postgresql.toml", "ingredients.use=" + use, "ingredients.never=" + never)) {
