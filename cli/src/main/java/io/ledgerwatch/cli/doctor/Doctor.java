@@ -68,7 +68,7 @@ public final class Doctor {
    * @param queries the plan's own checks
    */
   public boolean examine(Duration retention, Terms terms, List<CheckQuery> queries) {
-    LedgerChecks own = new LedgerChecks(bank);
+    LedgerChecks own = new LedgerChecks(bank, terms);
     ReadChecks reads = new ReadChecks(bank);
     WriteChecks writes = new WriteChecks(bank);
     VersionChecks versions = new VersionChecks(bank);
@@ -83,7 +83,7 @@ public final class Doctor {
                 "own total",
                 Optional.of(OwnTotal.promisedBy(store)).filter(all -> !all.isEmpty()),
                 reads::totals),
-            !terms.custom() || check("transfer", () -> own.transfer(terms)),
+            !terms.custom() || check("transfer", own::transfer),
             queries.isEmpty() || check("checks", () -> own.queries(queries)),
             checkOn("exact versions", CheckedCopy::numbered, versions::exact),
             checkOn("snapshots", copy -> !copy.kind().oldReads(), reads::snapshots),

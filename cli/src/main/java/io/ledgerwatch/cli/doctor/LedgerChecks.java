@@ -14,25 +14,30 @@ import java.util.Optional;
 final class LedgerChecks {
   private static final long FEE_ACCOUNT = 0;
   private static final long SOURCE = 5;
-  private static final long TARGET = 6;
   private static final long SLOT = CheckSteps.slot(800);
   private static final long AMOUNT = 3;
 
   private final CheckSteps bank;
   private final CheckedStore patient;
+  private final Terms terms;
 
-  LedgerChecks(CheckSteps bank) {
+  /** The next account of the source's currency. */
+  private final long target;
+
+  LedgerChecks(CheckSteps bank, Terms terms) {
+    this.terms = terms;
+    target = SOURCE + terms.mix().currencies();
     this.bank = bank;
     patient = bank.patient();
   }
 
-  String transfer(Terms terms) {
+  String transfer() {
     long fee = Math.min(terms.fee(), 2);
     List<Long> opening = balances();
     List<Long> paid =
         List.of(opening.get(0) - AMOUNT - fee, opening.get(1) + AMOUNT, opening.get(2) + fee);
     Commit first =
-        pay(SLOT, new Payment("w0-1-0", SOURCE, TARGET, AMOUNT, FEE_ACCOUNT, fee, null))
+        pay(SLOT, new Payment("w0-1-0", SOURCE, target, AMOUNT, FEE_ACCOUNT, fee, null))
             .orElseThrow(
                 () ->
                     new ContractBreach(
@@ -41,7 +46,7 @@ final class LedgerChecks {
     requireBalances(paid, "a payment of " + AMOUNT + (fee == 0 ? "" : " with a fee of " + fee));
     long tooMuch = paid.get(0) + terms.overdraft() - fee + 1;
     ContractBreach.require(
-        pay(SLOT + 1, new Payment("w0-1-1", SOURCE, TARGET, tooMuch, FEE_ACCOUNT, fee, null))
+        pay(SLOT + 1, new Payment("w0-1-1", SOURCE, target, tooMuch, FEE_ACCOUNT, fee, null))
             .isEmpty(),
         "it took %d from a balance of %d, and bank.overdraft is %d",
         tooMuch + fee,
@@ -50,12 +55,12 @@ final class LedgerChecks {
     if (terms.repeat() > 0) {
       Payment.Original original = new Payment.Original(SLOT, first.first().after());
       var unused =
-          pay(SLOT + 2, new Payment("w0-1-0", SOURCE, TARGET, AMOUNT, FEE_ACCOUNT, fee, original));
+          pay(SLOT + 2, new Payment("w0-1-0", SOURCE, target, AMOUNT, FEE_ACCOUNT, fee, original));
       requireBalances(paid, "a repeat of that payment");
     }
     String refuses = "refuses an overdraft";
     if (terms.overdraft() > 0) {
-      overdrawAndRepay(tooMuch - 1, fee, terms.overdraft());
+      overdrawAndRepay(tooMuch - 1, fee);
       refuses += " only beyond " + terms.overdraft();
     }
     return terms.repeat() == 0
@@ -63,14 +68,14 @@ final class LedgerChecks {
         : "it moves the money, " + refuses + ", and moves nothing in a repeat";
   }
 
-  private void overdrawAndRepay(long amount, long fee, long limit) {
+  private void overdrawAndRepay(long amount, long fee) {
     ContractBreach.require(
-        pay(SLOT + 3, new Payment("w0-1-3", SOURCE, TARGET, amount, FEE_ACCOUNT, fee, null))
+        pay(SLOT + 3, new Payment("w0-1-3", SOURCE, target, amount, FEE_ACCOUNT, fee, null))
             .isPresent(),
         "it refused to take an account to -%d, which bank.overdraft allows",
-        limit);
+        terms.overdraft());
     ContractBreach.require(
-        pay(SLOT + 4, new Payment("w0-1-4", TARGET, SOURCE, amount, FEE_ACCOUNT, fee, null))
+        pay(SLOT + 4, new Payment("w0-1-4", target, SOURCE, amount, FEE_ACCOUNT, fee, null))
             .isPresent(),
         "it refused a payment to an account that is overdrawn");
   }
@@ -112,6 +117,6 @@ final class LedgerChecks {
   }
 
   private List<Long> balances() {
-    return bank.current(SOURCE, TARGET, FEE_ACCOUNT).stream().map(Decimal::read).toList();
+    return bank.current(SOURCE, target, FEE_ACCOUNT).stream().map(Decimal::read).toList();
   }
 }

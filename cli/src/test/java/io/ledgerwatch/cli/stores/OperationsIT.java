@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,15 @@ class OperationsIT {
   void aSoundLedgerWithUuidKeysPasses() throws Exception {
     Program.assumeInstalled("psql");
     expectPass(CARDS);
+  }
+
+  @Test
+  void doctorPaysWithinOneCurrencyAndUpToTheOverdraftLimit() throws Exception {
+    Program.assumeInstalled("psql");
+    String plan = LEDGERS.resolve("cards.toml").toString();
+
+    assertThat(Program.ledgerwatch(dir, Map.of(), "doctor", plan).expect(0))
+        .contains("refuses an overdraft only beyond 50");
   }
 
   @Test
