@@ -197,6 +197,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 - [More of each manual, and a draw that remembers](wider-ingredients.md)
 - [Statements, and tables with rules of their own](statements-and-further-tables.md)
 - [Answers in hand](answers-in-hand.md)
+- [Rivals that race](rivals-that-race.md)
 - [Naming the first commit that a rebuilt or restored copy has lost](commits-lost-across-a-break.md)
 - [What a run owes](what-a-run-owes.md)
 - [A history made of ordinary rows](history-from-rows.md)

@@ -43,3 +43,27 @@ The false pass was wider than the README had said. A store that promised fresh r
 | Pin the 16 verified windows that doubts may need, and keep that place in the facts (`KeptPast`) | Chosen. The successor reads that stretch from the store. |
 
 Only a store with a copy that cannot read the past pays for this, with about four more seconds of history. The pin gives that up when the store's budget for history is 60% used, as it does for a total that is being summed.
+
+## No doubt is cleared for want of history
+
+A usual doubt was still cleared in three cases: the history began after the read, the read's transfer was not in it, or four requests for it had failed. All three now leave the doubt open. The work was in keeping sound runs conclusive. A simulated sound store with 40 hot accounts, random faults and a worker that stands still for 8 to 18 s showed what was needed (`LateDoubtSimulationTest`).
+
+| step | sound runs that ended as `unsettled-read` alone |
+|---|---|
+| Never clear. Ask the other members too, and record `KeptPast` also on a store with no pins. | at least 2 of 60 |
+| A reader that stood still for 2 s raises nothing that it saw before. A third balance is sampled only within eight heartbeats of its leg. | 0 of 60 |
+| The same, where every copy reads the past and the workers' reads name no position | 1 of 40 |
+| Workers tell the audit that they sample such reads, and it keeps the past from then on. | 0 of 40 |
+
+The first guess was that suspicions reach the lead auditor late. They do not, because the launcher passes on each node's file. The late ones were new: a worker that woke replaced a suspicion that the lead auditor had long since cleared, and the history of that moment was gone.
+
+| option | why not |
+|---|---|
+| Keep history for as long as any worker is silent | A worker that is dead for good would hold the pin for the rest of the run. |
+| Count a dropped sample as unread time | It is honest, but a wrong balance that is in hand would still end in a pass. |
+| Keep the past on every store | The reference store would hold four more seconds of versions at top speed, for samples that it never needs. |
+| Let another member's history convict the read | After a gap, nothing shows that the copy itself had the same rows. |
+
+Clearing had also hidden a wrong assumption. The search began one heartbeat before the one that was shown before the transfer, but a failover and a new lead auditor can take back several. Every second try now reads all the history that is kept.
+
+A sample is still only a sample. One whose node dies or stands still before it is saved, which takes about a second, counts as not taken.

@@ -29,6 +29,8 @@ Where both sides' tokens changed, or the adapter has none, the order of transfer
 | Blame no copy whenever one member alone has the transfer | Not built. That is every asynchronous failover whose old primary has restarted, and the entry would lose its commit. |
 | Keep the copies that lack the transfer, and say "either side" unless the lone member's `tail` is unchanged | Chosen. It held in 38 of those 40 runs. |
 
+That entry first kept the copies that lack the transfer in `copies`, so a program that read the field could blame the wrong side. To list both sides there would blame sound copies every time. So `copies` is now empty, the new field `sides` has both, and the entry keeps its commit.
+
 Of the other two, one had a `split-brain` whose lower bound lay above the first transfer that the member lacked, which is mended. The other gave its bounds in the member's own numbering and said so, and the simulation's oracle compares them with the others' numbering. It is not among the test's seeds.
 
 ## A restore within a gap

@@ -132,6 +132,7 @@ A failure was dropped:
 
 Since 0.4.0, by harm alone:
 
+- [Three bugs that shifted seeds met](found-by-shifted-seeds.md)
 - [A follower that replays the opening is accused](follower-replays-the-opening.md)
 - [A balancer before etcd or MongoDB could go unnoticed](balancer-unnoticed.md)
 - [Two columns of one type were confused once they had changed places](binlog-columns-changed-places.md)
@@ -485,6 +486,7 @@ A race, or knowledge that ended with a process:
 
 Since 0.4.0, by harm alone:
 
+- [A binlog that ends in zeros stopped the audit](binlog-ends-in-zeros.md)
 - [An emptied replica gets no finding](emptied-replica-gets-no-finding.md)
 - [A member that kept restarting was never verified](backlog-asked-for-whole.md)
 - [Wrong balances gave no finding without their earlier rows](balances-with-no-earlier-rows.md)
