@@ -14,6 +14,7 @@ import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.BlockingStore;
+import io.ledgerwatch.mariadb.binlog.Binlog;
 import io.ledgerwatch.mariadb.binlog.BinlogEvent;
 import io.ledgerwatch.mariadb.cluster.TendedCluster;
 import io.ledgerwatch.mariadb.replica.GtidSet;
@@ -27,6 +28,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -347,6 +349,36 @@ abstract class ReplicatedServers {
 
       assertThat(link.hasStalled()).isTrue();
       assertThat(history(0, before)).containsExactly(gtid + " 100 101");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatEndsInZerosIsReadPastUnlessTheyHideACommit(boolean hides) throws IOException {
+    long before = newest(0);
+    String first = sql(0, EDIT);
+    String folder =
+        cluster.admin(0).once(LIMIT, on -> Sql.text(on, "SELECT @@datadir")).orElseThrow();
+    List<String> files = cluster.admin(0).once(LIMIT, Binlog::files);
+    Path file = Path.of(folder, files.get(files.size() - 1));
+    int whole = (int) Files.size(file);
+    String second = sql(0, EDIT);
+    int end = hides ? whole : (int) Files.size(file);
+    String third = sql(0, "FLUSH LOCAL BINARY LOGS", EDIT);
+    newest(1);
+    newest(2);
+    byte[] sound = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(Arrays.copyOf(sound, end), end + 4096));
+    try {
+      if (hides) {
+        assertThatThrownBy(() -> history(0, before))
+            .matches(e -> StoreException.of(e).kind() == StoreException.Kind.COLLECTED);
+      } else {
+        assertThat(history(0, before))
+            .containsExactly(first + " 100 101", second + " 101 102", third + " 102 103");
+      }
+    } finally {
+      Files.write(file, sound);
     }
   }
 

@@ -9,17 +9,24 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One replication connection. Its thread hands commits over to the feed's reader. */
 public final class BinlogFeed implements Feed {
   static final Duration SILENCE = Duration.ofSeconds(5);
+  static final long FILE_START = 4;
   private static final int WAIT_MILLIS = 100;
+
+  /** Every failure of a stream has one code, so only the server's words tell this one. */
+  private static final Pattern DAMAGE =
+      Pattern.compile("bogus data in log event|binlog truncated in the middle of event");
 
   private final MariaServer server;
   private final CommitReader reader;
@@ -29,6 +36,9 @@ public final class BinlogFeed implements Feed {
   private final CompletableFuture<Long> started = new CompletableFuture<>();
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private long through;
+
+  /** The last file whose head the stream has had. Only the feed's thread uses it. */
+  private String reading = "";
 
   public BinlogFeed(MariaServer server, String file, long offset, CommitReader reader) {
     this.server = server;
@@ -92,7 +102,21 @@ public final class BinlogFeed implements Feed {
   }
 
   private void run(String file, long offset) {
+    Throwable cause = stream(file, offset);
+    for (Optional<String> next = fileAfterDamage(cause);
+        next.isPresent();
+        next = fileAfterDamage(cause)) {
+      cause = stream(next.get(), FILE_START);
+    }
+    end(cause);
+    reader.order().failed();
+  }
+
+  /** Returns what ended the stream. */
+  private Throwable stream(String file, long offset) {
     EventDecoder decoder = new EventDecoder(reader);
+    reading = "";
+    Throwable cause = new IOException("the server closed the stream");
     try {
       server.once(
           SILENCE,
@@ -101,13 +125,31 @@ public final class BinlogFeed implements Feed {
             return true;
           });
     } catch (StoreException e) {
-      Throwable cause = e;
-      while (cause.getCause() != null) {
-        cause = cause.getCause();
-      }
-      end(cause);
+      cause = e;
     }
-    reader.order().failed();
+    while (cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    return cause;
+  }
+
+  /**
+   * A power loss can leave zeros at the end of a file that an earlier crash had closed. The server
+   * mends only its last file, and never streams past such an end. The next file says which commits
+   * came before it, so the order notices if the damage has hidden any.
+   */
+  private Optional<String> fileAfterDamage(Throwable cause) {
+    if (failure.get() != null || !DAMAGE.matcher(String.valueOf(cause.getMessage())).find()) {
+      return Optional.empty();
+    }
+    try {
+      return server.once(SILENCE, Binlog::files).stream()
+          .dropWhile(file -> !file.equals(reading))
+          .skip(1)
+          .findFirst();
+    } catch (StoreException away) {
+      return Optional.empty();
+    }
   }
 
   /** Only an {@link IOException} makes the driver drop the socket at once. */
@@ -116,7 +158,9 @@ public final class BinlogFeed implements Feed {
       for (CommitReader.Commit commit : decoder.accept(event)) {
         commits.put(commit);
       }
-      EventDecoder.fileBegunAt(event).ifPresent(started::complete);
+      OptionalLong begun = EventDecoder.fileBegunAt(event);
+      reading = begun.isPresent() ? reader.file() : reading;
+      begun.ifPresent(started::complete);
     } catch (InterruptedException | RuntimeException e) {
       end(e);
     }

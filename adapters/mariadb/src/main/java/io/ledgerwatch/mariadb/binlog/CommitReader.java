@@ -105,6 +105,11 @@ public final class CommitReader {
     this.order = order;
   }
 
+  /** The file that the last rotation named. */
+  String file() {
+    return file;
+  }
+
   CommitOrder order() {
     return order;
   }

@@ -23,7 +23,6 @@ import java.util.regex.Pattern;
 record LoggedTablePast(
     Connections connections, Database database, SqlTable table, CommitReader.Place rows)
     implements TablePast {
-  private static final long FILE_START = 4;
   private static final int EVENTS_PER_QUERY = 5000;
   private static final String OF_A_COLUMN =
       "\\b(?!\\s+(INDEX|KEY|UNIQUE|PRIMARY|FOREIGN|FULLTEXT|CONSTRAINT|CHECK|PARTITION|DEFAULT)\\b)";
@@ -107,7 +106,7 @@ record LoggedTablePast(
     List<String> between = new ArrayList<>();
     long end = rows.offset();
     for (int i = files.indexOf(rows.file()); i >= 0; i--, end = Long.MAX_VALUE) {
-      List<String> statements = alterations(files.get(i), FILE_START, end);
+      List<String> statements = alterations(files.get(i), BinlogFeed.FILE_START, end);
       Collections.reverse(statements);
       for (String statement : statements) {
         if (StartNote.COLUMNS.isMadeBy(statement, database)) {
@@ -123,7 +122,7 @@ record LoggedTablePast(
     List<String> since = alterations(rows.file(), rows.offset(), Long.MAX_VALUE);
     List<String> files = connections.call(Binlog::files);
     for (String file : files.subList(files.indexOf(rows.file()) + 1, files.size())) {
-      since.addAll(alterations(file, FILE_START, Long.MAX_VALUE));
+      since.addAll(alterations(file, BinlogFeed.FILE_START, Long.MAX_VALUE));
     }
     return since;
   }

@@ -20,7 +20,6 @@ record PrepareSearch(
     Function<CommitReader.Place, CommitEvents> gatherers,
     LongSupplier tablesMadeAt)
     implements CommitReader.Prepares {
-  private static final long FILE_START = 4;
 
   @Override
   public Map<String, CommitEvents> before(String xid, String file, long offset) {
@@ -48,7 +47,7 @@ record PrepareSearch(
     }
     CommitReader none =
         new CommitReader(gatherers, new Stretch(oldest, 0), CommitReader.Prepares.NONE);
-    try (BinlogFeed feed = new BinlogFeed(server, oldest, FILE_START, none)) {
+    try (BinlogFeed feed = new BinlogFeed(server, oldest, BinlogFeed.FILE_START, none)) {
       return feed.awaitStart() <= tablesMadeAt.getAsLong();
     }
   }
@@ -69,7 +68,7 @@ record PrepareSearch(
       server.once(
           BinlogFeed.SILENCE,
           connection -> {
-            new BinlogDump(file, FILE_START, events).run(connection);
+            new BinlogDump(file, BinlogFeed.FILE_START, events).run(connection);
             return true;
           });
     } catch (StoreException e) {
