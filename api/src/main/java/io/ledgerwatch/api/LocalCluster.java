@@ -114,6 +114,9 @@ public interface LocalCluster {
   /** Waits until the started members form a cluster, and does any one-time set-up. */
   void initialize(StoreSettings settings);
 
+  /** Called last, to close any connections that it keeps. It stops no member. */
+  default void disconnect() {}
+
   /**
    * One process of the cluster.
    *

@@ -45,6 +45,7 @@ public final class HarnessNode implements AutoCloseable {
       Executors.newFixedThreadPool(TALLYING_THREADS, Threads.daemons("tally"));
   private final List<ThreadLoop> loops = new ArrayList<>();
   private final FileDisk logDisk;
+  private final ReplyFile replies;
 
   private HarnessNode(RunSpec spec, Network network, Store store, Path dataDir) {
     this.spec = spec;
@@ -52,6 +53,7 @@ public final class HarnessNode implements AutoCloseable {
     this.store = store;
     this.dataDir = dataDir;
     logDisk = new FileDisk(dataDir);
+    replies = new ReplyFile(dataDir);
     SuspicionFile file = new SuspicionFile(dataDir);
     String life = Long.toHexString(new SecureRandom().nextLong());
     book = new SuspicionBook(network.self() + " " + life, file.load(), file::save);
@@ -84,7 +86,9 @@ public final class HarnessNode implements AutoCloseable {
   public void close() throws IOException {
     loops.forEach(ThreadLoop::close);
     tallying.shutdownNow();
-    logDisk.close();
+    try (replies) {
+      logDisk.close();
+    }
   }
 
   private void startWorkers(TenthsFile tenths) {
@@ -95,7 +99,7 @@ public final class HarnessNode implements AutoCloseable {
         () -> {
           QuorumLog log = new QuorumLog(spec, network, loop);
           Workers workers =
-              new Workers(spec, network.self(), loop, store, log, new ReplyFile(dataDir), book);
+              new Workers(spec, network.self(), loop, store, log, replies, book);
           workers.keepTenths(tenths::append);
           workers.acknowledgements().serve(network);
           new WorkerLink(spec, network, loop, workers, book);

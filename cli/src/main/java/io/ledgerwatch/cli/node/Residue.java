@@ -52,15 +52,10 @@ final class Residue {
       return threads;
     }
     Descriptors.releaseAll();
-    return awaitNone(this::filesAfterACollection);
+    return awaitNone(this::files);
   }
 
-  /**
-   * A collection closes the files and sockets that nothing refers to, and empties the heap. Each
-   * look needs one, since a shared thread may still have referred to a file at the last look.
-   */
-  private Stream<String> filesAfterACollection() {
-    System.gc();
+  private Stream<String> files() {
     return openFiles()
         .filter(file -> !filesBefore.contains(file))
         .filter(file -> !SHARED_FILES.matcher(file).matches());

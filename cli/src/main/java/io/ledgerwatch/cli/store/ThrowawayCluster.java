@@ -247,6 +247,7 @@ final class ThrowawayCluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     stopTending();
+    cluster.disconnect();
     if (relays != null) {
       relays.close();
     }

@@ -21,6 +21,8 @@ public final class ReplyFile implements ReplyDisk, AutoCloseable {
   /** A stream, as a channel would be closed for good by an interrupt of a store's thread. */
   private OutputStream out = OutputStream.nullOutputStream();
 
+  private boolean closed;
+
   public ReplyFile(Path dataDir) {
     this.dataDir = dataDir;
     file = dataDir.resolve("replies");
@@ -46,7 +48,10 @@ public final class ReplyFile implements ReplyDisk, AutoCloseable {
 
   @Override
   public synchronized void replace(byte[] bytes) throws IOException {
-    close();
+    if (closed) {
+      return;
+    }
+    out.close();
     Path next = Files.createDirectories(dataDir).resolve("replies.new");
     out = new FileOutputStream(next.toFile());
     out.write(bytes);
@@ -65,8 +70,15 @@ public final class ReplyFile implements ReplyDisk, AutoCloseable {
     Files.move(file, incomplete, StandardCopyOption.ATOMIC_MOVE);
   }
 
+  /**
+   * Its node has stopped. A reply that comes later is dropped, as it is when it comes to a dead
+   * process, and does not make the file incomplete.
+   */
   @Override
   public synchronized void close() throws IOException {
-    out.close();
+    OutputStream open = out;
+    out = OutputStream.nullOutputStream();
+    closed = true;
+    open.close();
   }
 }

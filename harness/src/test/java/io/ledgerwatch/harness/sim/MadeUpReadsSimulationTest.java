@@ -117,6 +117,22 @@ class MadeUpReadsSimulationTest {
         3);
   }
 
+  /** Workers' reads are only sampled, so a balance that is wrong for 0.6 s is often not met. */
+  @Test
+  void aBalanceThatIsMadeUpForTwoSecondsIsFoundThoughTheAuditorsHurryAndTheirLeaderDies() {
+    Schedules.requireAllHold(
+        12,
+        seed ->
+            new Lying(seed, Told.IN_FRESH_READS, MadeUpReadsSimulationTest::tooHigh) {
+              @Override
+              public void plan() {
+                underLoad(5000, 5001, () -> lying = true);
+                underLoad(6900, 6901, () -> lying = false);
+                underLoad(7000, 7001, () -> leader().ifPresent(name -> world.node(name).kill()));
+              }
+            }.hurrying());
+  }
+
   private static void playWithWrongBalances(Told where) {
     play(where, MadeUpReadsSimulationTest::tooHigh);
   }

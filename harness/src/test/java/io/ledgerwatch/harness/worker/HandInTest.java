@@ -240,6 +240,19 @@ class HandInTest {
   }
 
   @Test
+  void aReplyThatComesAfterItsNodeHasStoppedLeavesTheFileAsItWas(@TempDir Path dir)
+      throws IOException {
+    ReplyFile file = new ReplyFile(dir);
+    ReplyBook book = ReplyBook.takeOver(file);
+    book.drew(List.of(new ReplyBook.Progress(1, 0, 10)));
+    file.close();
+    byte[] before = file.read();
+    book.heard(List.of(new StreamReplies(1, 0, new long[10])));
+    book.tidy();
+    assertThat(dir.resolve("replies")).hasBinaryContent(before);
+  }
+
+  @Test
   void theFileDropsWhatTheLogHas() {
     ReplyBook book = ReplyBook.takeOver(disk);
     for (long first = 0; first < 5_000_000; first += 1000) {

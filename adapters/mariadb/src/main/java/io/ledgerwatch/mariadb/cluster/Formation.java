@@ -23,4 +23,7 @@ interface Formation {
 
   /** {@code servers} are the members as the run's login reaches them. */
   ClusterOperator operator(List<MariaServer> servers);
+
+  /** Closes any connections that its operator keeps. */
+  default void disconnect() {}
 }

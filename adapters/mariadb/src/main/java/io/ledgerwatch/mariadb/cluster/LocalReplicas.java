@@ -1,5 +1,6 @@
 package io.ledgerwatch.mariadb.cluster;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import io.ledgerwatch.api.LocalCluster.Member;
 import io.ledgerwatch.api.kit.Confinement;
 import io.ledgerwatch.api.kit.Endpoint;
@@ -26,6 +27,7 @@ final class LocalReplicas implements Formation {
   /** A replica hears its source twice a second, and dials again after this long. */
   private static final String SILENCE_SECONDS = "3";
 
+  private final List<TendedServer> managed = new CopyOnWriteArrayList<>();
   private final ClusterSite site;
   private final Product product;
   private final ReplicationMode replication;
@@ -81,9 +83,13 @@ final class LocalReplicas implements Formation {
   }
 
   @Override
+  public void disconnect() {
+    managed.forEach(TendedServer::disconnect);
+  }
+
+  @Override
   public ClusterOperator operator(List<MariaServer> servers) {
     Options.Login admin = new Options.Login(Logins.ADMIN, servers.get(0).login().password());
-    List<TendedServer> managed = new ArrayList<>();
     for (int i = 0; i < MEMBERS; i++) {
       Endpoint direct = new Endpoint("127.0.0.1", ports[i]);
       MariaServer server = new MariaServer(direct, admin, Optional.empty(), false, site.options());

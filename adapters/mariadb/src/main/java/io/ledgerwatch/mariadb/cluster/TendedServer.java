@@ -55,6 +55,10 @@ final class TendedServer {
     }
   }
 
+  void disconnect() {
+    questions.close();
+  }
+
   String name() {
     return name;
   }

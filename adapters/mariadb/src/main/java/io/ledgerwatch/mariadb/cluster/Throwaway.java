@@ -141,6 +141,11 @@ public final class Throwaway implements ConfigurableCluster {
     Objects.requireNonNull(operator).failover();
   }
 
+  @Override
+  public void disconnect() {
+    Optional.ofNullable(formation).ifPresent(Formation::disconnect);
+  }
+
   private static boolean isThrowaway(StoreSettings settings) {
     return settings.owned() || settings.endpoints().isEmpty();
   }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.postgresql.cluster;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.ClientTls;
 import io.ledgerwatch.api.kit.ClusterKeys;
@@ -37,6 +38,7 @@ public final class LocalPostgres implements ConfigurableCluster {
       "until [ -e \"$1/member.sh\" ]; do sleep 0.05; done; . \"$1/member.sh\"";
 
   private final List<ManagedServer.Place> places = new ArrayList<>();
+  private final List<ManagedServer> servers = new CopyOnWriteArrayList<>();
   private @Nullable Control control;
   private @Nullable ClusterKeys keys;
   private @Nullable Patroni patroni;
@@ -198,6 +200,7 @@ public final class LocalPostgres implements ConfigurableCluster {
     Subscriber subscriber = null;
     for (ManagedServer.Place place : places) {
       ManagedServer node = new ManagedServer(place, release, folder, settings);
+      servers.add(node);
       boolean member = members.size() < MEMBERS;
       folder.write(place.name() + ".sql", Configuration.firstStatements(layout));
       if (member) {
@@ -234,6 +237,14 @@ public final class LocalPostgres implements ConfigurableCluster {
   @Override
   public void failover(StoreSettings settings) {
     Objects.requireNonNull(cluster).operator().failover();
+  }
+
+  @Override
+  public void disconnect() {
+    for (ManagedServer server : servers) {
+      server.asSuperuser().close();
+      server.asRun().close();
+    }
   }
 
   private Operator operator(
