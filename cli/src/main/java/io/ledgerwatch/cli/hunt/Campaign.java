@@ -48,7 +48,7 @@ public final class Campaign {
    * @param earlier the folder of a campaign to compare with
    */
   public record Settings(
-      int jobs,
+      Headroom jobs,
       Optional<Duration> limit,
       boolean untilFailure,
       boolean keep,
@@ -102,7 +102,7 @@ public final class Campaign {
   }
 
   private CampaignClock clockAfter(Duration before) {
-    return new CampaignClock(System::nanoTime, before, settings.limit, settings.jobs);
+    return new CampaignClock(System::nanoTime, before, settings.limit, settings.jobs::allowed);
   }
 
   /** Takes over the results that the folder has from an earlier start of this same campaign. */
@@ -126,12 +126,10 @@ public final class Campaign {
         charter.seeds().stream().filter(seed -> !done.contains(seed)).iterator();
     Callable<@Nullable Void> job =
         () -> {
-          for (OptionalLong seed = next(unused); seed.isPresent(); seed = next(unused)) {
-            runSeed(seed.getAsLong(), out);
-          }
+          while (runNext(unused, out)) {}
           return null;
         };
-    ExecutorService pool = Executors.newFixedThreadPool(settings.jobs);
+    ExecutorService pool = Executors.newFixedThreadPool(settings.jobs.most());
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(
@@ -142,7 +140,7 @@ public final class Campaign {
                 }));
     try {
       List<Future<@Nullable Void>> jobs =
-          Stream.generate(() -> pool.submit(job)).limit(settings.jobs).toList();
+          Stream.generate(() -> pool.submit(job)).limit(settings.jobs.most()).toList();
       follow(jobs, out);
       for (Future<@Nullable Void> each : jobs) {
         each.get();
@@ -210,6 +208,22 @@ public final class Campaign {
       if (failed) {
         Runtime.getRuntime().halt(1);
       }
+    }
+  }
+
+  /** Waits until the machine has room for another run. False if there is none to run. */
+  private boolean runNext(PrimitiveIterator.OfLong seeds, CampaignFolder out)
+      throws IOException, InterruptedException {
+    Headroom.Start start = settings.jobs.enter();
+    try {
+      OptionalLong seed = next(seeds);
+      if (seed.isPresent()) {
+        runSeed(seed.getAsLong(), out);
+        settings.jobs.ran(start);
+      }
+      return seed.isPresent();
+    } finally {
+      settings.jobs.leave();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.hunt;
 
+import java.util.function.IntSupplier;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -10,7 +11,7 @@ final class CampaignClock {
   private final long startedAt;
   private final Duration before;
   private final Optional<Duration> limit;
-  private final int jobs;
+  private final IntSupplier jobs;
   private Duration inRuns = Duration.ZERO;
   private long runs;
 
@@ -20,7 +21,7 @@ final class CampaignClock {
    * @param before how long its earlier starts had run
    * @param limit no run starts after this time
    */
-  CampaignClock(LongSupplier nanoTime, Duration before, Optional<Duration> limit, int jobs) {
+  CampaignClock(LongSupplier nanoTime, Duration before, Optional<Duration> limit, IntSupplier jobs) {
     this.nanoTime = nanoTime;
     this.before = before;
     this.limit = limit;
@@ -46,8 +47,9 @@ final class CampaignClock {
   synchronized Optional<Duration> left(long seeds) {
     Duration each = runs == 0 ? Duration.ZERO : inRuns.dividedBy(runs);
     // The runs that are under way are half done, on average.
+    int atOnce = jobs.getAsInt();
     Duration bySeeds =
-        each.multipliedBy(Math.max(seeds, jobs)).dividedBy(jobs).minus(each.dividedBy(2));
+        each.multipliedBy(Math.max(seeds, atOnce)).dividedBy(atOnce).minus(each.dividedBy(2));
     Optional<Duration> byLimit = limit.map(time -> time.minus(elapsed()).plus(each));
     return runs == 0
         ? byLimit

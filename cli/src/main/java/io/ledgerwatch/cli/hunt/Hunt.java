@@ -74,7 +74,7 @@ public final class Hunt {
             seeds,
             also,
             new Campaign.Settings(
-                jobs.of(base),
+                jobs.headroom(base),
                 Optional.ofNullable(time).map(text -> Units.time("--time", text)),
                 untilFailure,
                 keep,

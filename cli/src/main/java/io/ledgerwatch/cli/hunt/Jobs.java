@@ -1,5 +1,9 @@
 package io.ledgerwatch.cli.hunt;
 
+import io.ledgerwatch.cli.node.RunFolder;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import com.sun.management.OperatingSystemMXBean;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Units;
@@ -19,7 +23,7 @@ public final class Jobs {
   @Option(
       names = "--jobs",
       paramLabel = "N",
-      description = "Runs at once. Default: a quarter of the cores, or 1 above 5,000 transfers/s.")
+      description = "Runs at once. Default: a quarter of the cores, and in a campaign more while cores are idle; 1 above 5,000 transfers/s.")
   private @Nullable Integer given;
 
   /** For small runs. */
@@ -27,23 +31,57 @@ public final class Jobs {
     if (given != null && (given < 1 || given > 256)) {
       throw new UsageException("--jobs: expected 1 to 256, not " + given);
     }
-    OperatingSystemMXBean machine =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    long room =
-        Math.min(
-            Math.round(machine.getAvailableProcessors() / CORES_A_RUN),
-            machine.getTotalMemorySize() / BYTES_A_RUN);
+    long room = Math.min(Math.round(cores() / CORES_A_RUN), runsInMemory());
     return given == null ? (int) Math.max(1, room) : given;
   }
 
   /** For runs of one plan. A cluster that the user runs takes one at a time. */
   public int of(Plan plan) {
-    boolean shared = !plan.store().endpoints().isEmpty() || !plan.followers().isEmpty();
-    if (shared && given != null && given != 1) {
+    if (isShared(plan) && given != null && given != 1) {
       throw new UsageException(
           "--jobs: runs on a cluster of yours would share its prefix, so they go one at a time");
     }
-    boolean large = plan.load().rate() == 0 || plan.load().rate() > SMALL_RATE;
-    return given == null && (shared || large) ? 1 : count();
+    return given == null && goesAlone(plan) ? 1 : count();
+  }
+
+  /** For a campaign, whose later runs are warm and so take much less. */
+  Headroom headroom(Plan plan) {
+    int least = of(plan);
+    boolean fixed = given != null || goesAlone(plan);
+    int most = fixed ? least : (int) Math.max(least, Math.min(cores(), runsInMemory()));
+    return new Headroom(least, most, Jobs::busySeconds, System::nanoTime);
+  }
+
+  private static boolean isShared(Plan plan) {
+    return !plan.store().endpoints().isEmpty() || !plan.followers().isEmpty();
+  }
+
+  private static boolean goesAlone(Plan plan) {
+    return isShared(plan) || plan.load().rate() == 0 || plan.load().rate() > SMALL_RATE;
+  }
+
+  private static int cores() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+
+  private static long runsInMemory() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+        / BYTES_A_RUN;
+  }
+
+  /**
+   * Counts all work on this machine, also that of others and the waits for a disk, against the
+   * cores that this process may use. So a campaign on a share of a busy host adds no runs.
+   */
+  private static double busySeconds() {
+    // user, nice, system, idle, iowait, irq, softirq, steal; in hundredths of a second
+    long[] ticks =
+        RunFolder.read(Path.of("/proc/stat")).stream()
+            .flatMap(stat -> Stream.of(stat.split("\\s+", 10)).skip(1).limit(8))
+            .mapToLong(Long::parseLong)
+            .toArray();
+    return ticks.length == 0
+        ? Double.NaN
+        : (LongStream.of(ticks).sum() - ticks[3]) / 100.0 / cores();
   }
 }

@@ -26,6 +26,11 @@ public final class Meter {
   private static final Pattern RESIDENT_KB = Pattern.compile("VmRSS:\\s+(\\d+)");
   private static final Pattern STOPPED = Pattern.compile("State:\\s+T");
 
+  /** A folder can hold thousands of files, so its next walk waits this many times as long. */
+  private static final int REST = 1000;
+
+  private static final long LONGEST_REST_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final Map<NodeProcess, Reading> readings = new LinkedHashMap<>();
   private final Set<String> stopped = new HashSet<>();
 
@@ -51,6 +56,7 @@ public final class Meter {
     long residentBytes;
     long peakBytes;
     long diskBytes;
+    long diskDueAt = System.nanoTime();
     long fileHandles;
 
     long cpuMillis() {
@@ -91,7 +97,11 @@ public final class Meter {
 
   private void measure(NodeProcess node, Reading reading) {
     List<ProcessHandle> family = node.family();
-    reading.diskBytes = size(node.dataDir().toFile());
+    long now = System.nanoTime();
+    if (now - reading.diskDueAt >= 0) {
+      reading.diskBytes = size(node.dataDir().toFile());
+      reading.diskDueAt = now + Math.min(LONGEST_REST_NANOS, REST * (System.nanoTime() - now));
+    }
     reading.residentBytes = 0;
     reading.fileHandles = 0;
     Map<ProcessHandle, Long> ended = reading.liveMillis;

@@ -27,6 +27,10 @@ public final class Members implements AutoCloseable {
 
   private final List<PostgresServer> servers;
   private final Seen[] seen;
+
+  /** Those of a throwaway cluster never lead to another server. */
+  private final boolean addressesMayMove;
+
   private final CountDownLatch firstAnswers;
   private final ScheduledExecutorService polls;
 
@@ -39,6 +43,7 @@ public final class Members implements AutoCloseable {
 
   public Members(StoreSettings settings) {
     servers = PostgresServer.all(settings);
+    addressesMayMove = !settings.owned();
     seen = new Seen[servers.size()];
     Arrays.fill(seen, new Seen(false, 0, System.nanoTime(), "a server has not answered yet"));
     firstAnswers = new CountDownLatch(servers.size());
@@ -122,7 +127,7 @@ public final class Members implements AutoCloseable {
   private void poll(int member) {
     PostgresServer server = servers.get(member);
     try {
-      if (isPrimaryMissed) {
+      if (isPrimaryMissed && addressesMayMove) {
         server.reads().lookAgain();
       }
       Position at = Position.of(server);

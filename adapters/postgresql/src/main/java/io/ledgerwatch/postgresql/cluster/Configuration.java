@@ -37,6 +37,7 @@ final class Configuration {
       max_logical_replication_workers = 12
       shared_buffers = 512MB
       max_wal_size = 4GB
+      wal_buffers = 16MB
       log_line_prefix = '%m [%p] '
       log_timezone = UTC
       log_checkpoints = off
@@ -132,7 +133,7 @@ final class Configuration {
 
   private static String defaults(int release) {
     return DEFAULTS
-        + (release >= 13 ? "wal_keep_size = 256MB\n" : "wal_keep_segments = 16\n")
+        + (release >= 13 ? "wal_keep_size = 256MB\n" : "wal_keep_segments = 128\n")
         + (release >= 14 ? "min_dynamic_shared_memory = 16MB\n" : "");
   }
 

@@ -47,8 +47,9 @@ stop() {
   server=''
 }
 
+# Each clone and each promotion fills a segment of WAL and copies it, so segments are small.
 create() {
-  run "$bin/initdb" --no-sync -D "$here/next" -U admin -A reject -E UTF8 \
+  run "$bin/initdb" --no-sync --wal-segsize=2 -D "$here/next" -U admin -A reject -E UTF8 \
     --locale=C >/dev/null || return
   {
     cat "$control/$name.sql"
