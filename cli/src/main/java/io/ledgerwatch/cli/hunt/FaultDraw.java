@@ -135,13 +135,11 @@ final class FaultDraw {
     }
     List<Drawn> list = new ArrayList<>();
     long left = start.duration().toMillis() - turn.stream().mapToLong(Drawn::likelyMillis).sum();
-    while (true) {
+    // The last move may outlast the plan's duration, so that no load is spent after the faults.
+    while (left > 0 || list.isEmpty()) {
       Drawn next =
           draw(moves.get(random.nextInt(moves.size())), electing.orElse(Electing.NEVER), random);
       left -= next.likelyMillis;
-      if (left < 0 && !list.isEmpty()) {
-        break;
-      }
       list.add(next);
     }
     list.addAll(random.nextInt(list.size() + 1), turn);
