@@ -62,6 +62,14 @@ public interface LocalCluster {
     return Optional.empty();
   }
 
+  /**
+   * Options that make the cluster's faults cheaper and leave it as safe. A campaign writes them
+   * into each seed's plan, unless the plan has them. It asks before any cluster is laid out.
+   */
+  default Map<String, String> campaignOptions() {
+    return Map.of();
+  }
+
   /** Options that let the adapter into the cluster as laid out. They override the plan's. */
   default Map<String, String> loginOptions() {
     return Map.of();

@@ -1,5 +1,8 @@
 package io.ledgerwatch.cli.hunt;
 
+import java.util.Map;
+import io.ledgerwatch.api.LocalCluster;
+import io.ledgerwatch.cli.store.Adapters;
 import io.ledgerwatch.api.Electing;
 import io.ledgerwatch.cli.fault.HostProbe;
 import io.ledgerwatch.cli.hunt.Moves.Move;
@@ -49,6 +52,7 @@ final class FaultDraw {
   private final Plan base;
   private final Set<String> also;
   private final List<HostProbe> hosts;
+  private final Map<String, String> clusterOptions;
   private final List<Move> moves = new ArrayList<>();
   private final List<Move> inTurn = new ArrayList<>();
   private final List<String> leftOut = new ArrayList<>();
@@ -70,6 +74,10 @@ final class FaultDraw {
     this.hosts = hosts.stream().filter(HostProbe::isUsable).toList();
     this.base = base;
     this.also = also;
+    clusterOptions =
+        base.store().throwaway()
+            ? Adapters.of(base.store()).localCluster().map(LocalCluster::campaignOptions).orElse(Map.of())
+            : Map.of();
     List<Move> wanted = new ArrayList<>(Moves.ALL);
     wanted.removeIf(
         move ->
@@ -226,6 +234,11 @@ final class FaultDraw {
         .put(
             "max_pause",
             Units.timeText(base.pass().maxPause().plusSeconds((longest + 999) / 1000)));
+    clusterOptions.forEach(
+        (name, value) ->
+            tree.withObjectProperty("store")
+                .withObjectProperty("options")
+                .putIfAbsent(name, tree.stringNode(value)));
     list.forEach(move -> tree.withArrayProperty("faults").addAll(move.faults));
     return PlanFile.of("the plan", Plan.toToml(tree)).plan();
   }

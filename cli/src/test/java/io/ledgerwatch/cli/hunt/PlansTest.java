@@ -31,6 +31,16 @@ class PlansTest {
   private static final Plan BASE = PlanFile.quick().set("duration=30s").plan();
 
   @Test
+  void aSeedGetsTheThrowawayClustersOptionsForACampaignUnlessThePlanHasThem() {
+    PlanFile file = PlanFile.quick().set("store.kind=postgresql");
+    assertThat(new FaultDraw(file.plan(), Set.of()).plan(1, ELECTS).store().options())
+        .containsEntry("wal_segment_mb", "2");
+    Plan own = file.set("store.options.wal_segment_mb=16").plan();
+    assertThat(new FaultDraw(own, Set.of()).plan(1, ELECTS).store().options())
+        .containsEntry("wal_segment_mb", "16");
+  }
+
+  @Test
   void aSeedAlwaysDrawsTheSameFaultsAndOnlyThoseThatAStoreMustSurvive() {
     FaultDraw draw = new FaultDraw(BASE, Set.of());
     Set<List<Plan.Fault>> drawn = new HashSet<>();

@@ -28,7 +28,7 @@ class PatroniIT {
   private static final Pattern RECORD =
       Pattern.compile("tx: +([0-9]+), lsn: (\\S+), .* desc: (\\w+)(.*)");
 
-  private static final long SEGMENT_BYTES = 2 << 20;
+  private static final long SEGMENT_BYTES = 16 << 20;
 
   @TempDir Path dir;
 

@@ -78,7 +78,7 @@ public record CampaignProgress(
 
   /** All of it in one line, for a log. */
   public String line() {
-    return "progress: %s%s; running %s; ends %s"
+    return "progress: %s%s; running %s%s"
         .formatted(
             headline(),
             failed.isEmpty() ? "" : " (" + Words.names(failed) + ")",
@@ -86,7 +86,7 @@ public record CampaignProgress(
                 ? "nothing"
                 : Words.names(
                     running.stream().map(run -> run.name + " (" + run.stage + ")").toList()),
-            ending());
+            endsAt == null ? "" : "; ends " + ending());
   }
 
   /** The same as of {@code now}, for someone who has not been watching. */

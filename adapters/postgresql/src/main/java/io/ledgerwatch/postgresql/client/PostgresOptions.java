@@ -29,6 +29,7 @@ public record PostgresOptions(
     boolean trustsWarnedCommit,
     int queryTimeout,
     long walBudgetBytes) {
+  public static final String WAL_SEGMENT = "wal_segment_mb";
   private static final String AUTO = "auto";
 
   /** A follower is atomic whenever its {@link Subscription} is not loading it. */
@@ -57,6 +58,7 @@ public record PostgresOptions(
             "commit_warning",
             "query_timeout_seconds",
             "wal_budget_mb",
+            WAL_SEGMENT,
             "raw_wal",
             "one_order",
             JournalVariant.OPTION,
@@ -108,6 +110,7 @@ public record PostgresOptions(
     }
     options.hasOwnPooler();
     options.poolMode();
+    options.walSegmentMb();
     options.subscriber();
     options.promotesMostAdvanced();
     options.readsRawWal(false);
@@ -140,6 +143,11 @@ public record PostgresOptions(
   /** Whether a long fork fails the run. PostgreSQL promises no such thing, so it is off. */
   public boolean asksForOneOrder() {
     return all.flag("one_order");
+  }
+
+  /** The size of a throwaway cluster's files of WAL. */
+  public int walSegmentMb() {
+    return Integer.parseInt(all.choice(WAL_SEGMENT, "16", "1", "2", "4", "8", "32", "64"));
   }
 
   /** Whether a throwaway cluster has a pooler, which is then its write endpoint. */

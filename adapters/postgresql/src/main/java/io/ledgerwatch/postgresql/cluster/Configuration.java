@@ -37,7 +37,6 @@ final class Configuration {
       max_logical_replication_workers = 12
       shared_buffers = 512MB
       max_wal_size = 4GB
-      wal_buffers = 16MB
       log_line_prefix = '%m [%p] '
       log_timezone = UTC
       log_checkpoints = off
@@ -51,6 +50,10 @@ final class Configuration {
       # A server that is killed leaves nothing in /dev/shm.
       dynamic_shared_memory_type = mmap
       """;
+
+  private static final int KEPT_WAL_MB = 256;
+  private static final String KEPT_WAL = "wal_keep_size = " + KEPT_WAL_MB + "MB\n";
+  private static final String SHARED_MEMORY = "min_dynamic_shared_memory = 16MB\n";
 
   /** What Patroni sets by itself. */
   private static final String WITHOUT_MANAGER =
@@ -98,20 +101,20 @@ final class Configuration {
   }
 
   /** {@code own} is what differs from one server to the next. */
-  static String of(int release, Map<String, String> plan, Map<String, String> own) {
+  static String of(int release, int segmentMb, Map<String, String> plan, Map<String, String> own) {
     Map<String, String> settings = new LinkedHashMap<>(plan);
 
     settings.put("ident_file", "/dev/null");
     settings.putAll(own);
     return settings.entrySet().stream()
         .map(each -> each.getKey() + " = '" + escaped(each.getValue()) + "'")
-        .collect(Collectors.joining("\n", defaults(release) + WITHOUT_MANAGER, ""));
+        .collect(Collectors.joining("\n", defaults(release, segmentMb) + WITHOUT_MANAGER, ""));
   }
 
   /** What a manager gives to every member. */
   static Map<String, String> shared(Map<String, String> plan) {
     Map<String, String> settings = new LinkedHashMap<>();
-    defaults(Integer.MAX_VALUE)
+    (DEFAULTS + KEPT_WAL + SHARED_MEMORY)
         .lines()
         .filter(line -> !line.startsWith("#"))
         .map(line -> line.replace("'", "").split(" = ", 2))
@@ -131,10 +134,10 @@ final class Configuration {
             new LedgerRole(layout).statements(PostgresServer.DEFAULT_USER));
   }
 
-  private static String defaults(int release) {
+  private static String defaults(int release, int segmentMb) {
     return DEFAULTS
-        + (release >= 13 ? "wal_keep_size = 256MB\n" : "wal_keep_segments = 128\n")
-        + (release >= 14 ? "min_dynamic_shared_memory = 16MB\n" : "");
+        + (release >= 13 ? KEPT_WAL : "wal_keep_segments = " + KEPT_WAL_MB / segmentMb + "\n")
+        + (release >= 14 ? SHARED_MEMORY : "");
   }
 
   private static String escaped(String value) {

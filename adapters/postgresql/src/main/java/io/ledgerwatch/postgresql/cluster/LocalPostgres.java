@@ -126,6 +126,12 @@ public final class LocalPostgres implements ConfigurableCluster {
     return members;
   }
 
+  /** Each clone and each promotion fills a file of WAL, which every member then gets. */
+  @Override
+  public Map<String, String> campaignOptions() {
+    return Map.of(PostgresOptions.WAL_SEGMENT, "2");
+  }
+
   @Override
   public Optional<Member> manager() {
     return Optional.ofNullable(patroni).map(each -> each.etcd().process());
@@ -193,6 +199,7 @@ public final class LocalPostgres implements ConfigurableCluster {
     folder.write(
         "environment.sh",
         (patroni == null ? "" : Installation.patroniEnvironment())
+            + "segment_mb=%d\n".formatted(options.walSegmentMb())
             + installation.environment(
                 List.of(folder.folder().toString(), Integer.toString(gatePort), holds)));
     int release = installation.release().major();

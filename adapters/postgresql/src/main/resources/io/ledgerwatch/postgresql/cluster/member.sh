@@ -9,8 +9,8 @@
 control=$1 name=$2 home=$3
 data=$home/data next=$home/next
 server=''
-bin='' release='' here='' shared='' patroni=''
-# It sets bin, release, and here and shared, which are the two folders as the server reaches them.
+bin='' release='' segment_mb='' here='' shared='' patroni=''
+# It sets bin, release and segment_mb, and here and shared: the two folders as the server reaches them.
 # It defines own, and two functions that replace their shell: unprivileged and gate.
 # shellcheck source=/dev/null
 . "$control/environment.sh"
@@ -47,9 +47,8 @@ stop() {
   server=''
 }
 
-# Each clone and each promotion fills a segment of WAL and copies it, so segments are small.
 create() {
-  run "$bin/initdb" --no-sync --wal-segsize=2 -D "$here/next" -U admin -A reject -E UTF8 \
+  run "$bin/initdb" --no-sync --wal-segsize="$segment_mb" -D "$here/next" -U admin -A reject -E UTF8 \
     --locale=C >/dev/null || return
   {
     cat "$control/$name.sql"
