@@ -48,6 +48,7 @@ def main() -> int:
     others = [run for run in runs if run["verdict"] != "pass"]
     for run in others:
         print(run["name"], run["verdict"], run["text"][:200])
+    print(f"{len(runs) - len(others)} of {len(runs)} runs passed")
     print(usage)
     print(figures(runs, began, options.skip, options.seconds))
     print(stages(runs, folder / "night"))

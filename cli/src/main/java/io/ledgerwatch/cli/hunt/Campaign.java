@@ -267,8 +267,7 @@ public final class Campaign {
                         violated ? Verdict.FAIL : Verdict.INCONCLUSIVE,
                         seed,
                         violated ? "violation" : null,
-                        "It ended with status %d and no report that says so; see %s."
-                            .formatted(status, run.log().getFileName()),
+                        run.endingWithNoReport(status),
                         millis));
     if (result.verdict() == Verdict.FAIL) {
       failed = true;

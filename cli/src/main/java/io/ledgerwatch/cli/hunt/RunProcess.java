@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.hunt;
 
+import java.nio.charset.StandardCharsets;
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.plan.Plan;
@@ -31,6 +32,8 @@ import org.apache.commons.io.file.PathUtils;
 public record RunProcess(Path parent, String name, Plan plan) {
   /** By name, as in the start script: it is another program to this one. */
   private static final String MAIN_CLASS = "io.ledgerwatch.cli.Main";
+
+  private static final String REFUSAL = "ledgerwatch: ";
 
   /** Beyond the plan's own times: start-up on a busy machine, and the promised time to name. */
   private static final Duration GRACE = Duration.ofMinutes(8);
@@ -124,6 +127,28 @@ public record RunProcess(Path parent, String name, Plan plan) {
       return Optional.of(Report.read(folder));
     } catch (IOException none) {
       return Optional.empty();
+    }
+  }
+
+  /** What to say of it if it has no report that fits its exit status. */
+  String endingWithNoReport(int status) {
+    String refusal =
+        printed()
+            .lines()
+            .filter(line -> line.startsWith(REFUSAL))
+            .map(line -> " It said: %.300s".formatted(line.substring(REFUSAL.length())))
+            .findFirst()
+            .orElse("");
+    return "It ended with status %d and no report that says so; see %s.%s"
+        .formatted(status, log().getFileName(), refusal);
+  }
+
+  /** A process that was killed may have ended in the middle of a character. */
+  private String printed() {
+    try {
+      return new String(Files.readAllBytes(log()), StandardCharsets.UTF_8);
+    } catch (IOException none) {
+      return "";
     }
   }
 

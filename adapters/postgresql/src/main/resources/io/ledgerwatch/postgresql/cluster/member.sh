@@ -95,7 +95,8 @@ replace_data() {
   "$1" || return
   echo "$generation" >"$next/generation"
   own "$next"
-  run "$bin/initdb" --sync-only -D "$here/next" >/dev/null || return
+  # Only a folder that is a disk of its own can lose power.
+  ! mountpoint -q "$home" 2>/dev/null || sync -f "$home" || return
   if [ -d "$data/pg_wal" ]; then
     # Commits that a failover undid are nowhere else.
     rm -rf "$home/abandoned-wal"
