@@ -14,7 +14,7 @@
 </head>
 <body>
 <header class="${Words.name(page.verdict())}">
-  <p class="about">Ledgerwatch &middot; a campaign on ${page.store()} &middot; ${Words.count(page.results().stream().mapToLong(RunResult::verified).sum())} transfers verified &middot; ${Words.count(page.results().stream().mapToLong(RunResult::elections).sum())} elections
+  <p class="about">Ledgerwatch &middot; a campaign on ${page.store()} &middot; ${Words.count(page.results().stream().mapToLong(RunResult::verified).sum())} transfers verified &middot; elections: ${Words.count(page.results().stream().mapToLong(RunResult::elections).sum())}
     @if(progress != null)
     &middot; <b>not final: last written ${Words.time(progress.updatedAt())}</b>
     @endif

@@ -98,8 +98,7 @@ public final class HarnessNode implements AutoCloseable {
     loop.execute(
         () -> {
           QuorumLog log = new QuorumLog(spec, network, loop);
-          Workers workers =
-              new Workers(spec, network.self(), loop, store, log, replies, book);
+          Workers workers = new Workers(spec, network.self(), loop, store, log, replies, book);
           workers.keepTenths(tenths::append);
           workers.acknowledgements().serve(network);
           new WorkerLink(spec, network, loop, workers, book);

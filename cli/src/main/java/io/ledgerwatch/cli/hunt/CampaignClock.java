@@ -1,8 +1,8 @@
 package io.ledgerwatch.cli.hunt;
 
-import java.util.function.IntSupplier;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /** How long a campaign has run, in all of its starts, and how long it has still to go. */
@@ -21,7 +21,8 @@ final class CampaignClock {
    * @param before how long its earlier starts had run
    * @param limit no run starts after this time
    */
-  CampaignClock(LongSupplier nanoTime, Duration before, Optional<Duration> limit, IntSupplier jobs) {
+  CampaignClock(
+      LongSupplier nanoTime, Duration before, Optional<Duration> limit, IntSupplier jobs) {
     this.nanoTime = nanoTime;
     this.before = before;
     this.limit = limit;

@@ -9,6 +9,7 @@ import io.ledgerwatch.report.Words;
 import io.ledgerwatch.report.view.CampaignChanges;
 import io.ledgerwatch.report.view.CampaignPage;
 import io.ledgerwatch.report.view.CampaignProgress;
+import io.ledgerwatch.report.view.ReportFiles;
 import io.ledgerwatch.report.view.RunResult;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -125,7 +126,7 @@ public record CampaignFolder(Path dir) {
     Set<String> kept =
         results.stream()
             .map(RunResult::name)
-            .filter(name -> Files.exists(dir.resolve(name)))
+            .filter(name -> Files.exists(dir.resolve(name).resolve(ReportFiles.HTML)))
             .collect(Collectors.toSet());
     Map<String, Report> reports = new HashMap<>();
     for (List<RunResult> alike : CampaignPage.failures(results).values()) {

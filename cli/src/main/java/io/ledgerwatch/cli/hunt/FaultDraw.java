@@ -1,9 +1,7 @@
 package io.ledgerwatch.cli.hunt;
 
-import java.util.Map;
-import io.ledgerwatch.api.LocalCluster;
-import io.ledgerwatch.cli.store.Adapters;
 import io.ledgerwatch.api.Electing;
+import io.ledgerwatch.api.LocalCluster;
 import io.ledgerwatch.cli.fault.HostProbe;
 import io.ledgerwatch.cli.hunt.Moves.Move;
 import io.ledgerwatch.cli.hunt.Moves.Step;
@@ -17,12 +15,14 @@ import io.ledgerwatch.cli.plan.Spelling;
 import io.ledgerwatch.cli.plan.Units;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.plan.Via;
+import io.ledgerwatch.cli.store.Adapters;
 import io.ledgerwatch.cli.store.ExternalStore;
 import io.ledgerwatch.wire.Json;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -76,7 +76,10 @@ final class FaultDraw {
     this.also = also;
     clusterOptions =
         base.store().throwaway()
-            ? Adapters.of(base.store()).localCluster().map(LocalCluster::campaignOptions).orElse(Map.of())
+            ? Adapters.of(base.store())
+                .localCluster()
+                .map(LocalCluster::campaignOptions)
+                .orElse(Map.of())
             : Map.of();
     List<Move> wanted = new ArrayList<>(Moves.ALL);
     wanted.removeIf(

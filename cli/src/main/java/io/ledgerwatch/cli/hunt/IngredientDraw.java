@@ -13,6 +13,7 @@ import io.ledgerwatch.report.Objectives;
 import io.ledgerwatch.report.view.RunResult;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,6 +36,9 @@ import java.util.stream.Stream;
  * have written.
  */
 final class IngredientDraw {
+  private static final String NOT_ASKED_FOR = "not in ingredients.draw";
+  private static final int MOST_NAMED = 20;
+
   /** One seed in this many has no spelling, and so tests the adapter's own way of writing. */
   private static final int UNSPELLED = 3;
 
@@ -97,11 +101,18 @@ final class IngredientDraw {
   List<String> leftOut() {
     return Stream.concat(
             leftOut.entrySet().stream()
-                .map(why -> String.join(", ", why.getValue()) + ": " + why.getKey()),
+                .map(why -> listed(why.getValue(), why.getKey()) + ": " + why.getKey()),
             given.never().stream()
                 .filter(names -> names.size() > 1)
                 .map(names -> String.join(" with ", names) + ": ingredients.never forbids it"))
         .toList();
+  }
+
+  /** A plan that names what to draw leaves out a hundred others, and its author knows that. */
+  private static String listed(Collection<String> names, String why) {
+    return why.equals(NOT_ASKED_FOR) && names.size() > MOST_NAMED
+        ? names.size() + " ingredients"
+        : String.join(", ", names);
   }
 
   /**
@@ -270,7 +281,7 @@ final class IngredientDraw {
           "they change latency, so with objectives only those in ingredients.draw are drawn");
     }
     if (draw != null && !draw.contains(Ingredients.ALL) && !draw.contains(one.name())) {
-      return Optional.of("not in ingredients.draw");
+      return Optional.of(NOT_ASKED_FOR);
     }
     if (one.weight() == 0) {
       return Optional.of("it has the weight 0, so a run has it only if ingredients.use names it");

@@ -1,14 +1,14 @@
 package io.ledgerwatch.cli.hunt;
 
-import io.ledgerwatch.cli.node.RunFolder;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
 import com.sun.management.OperatingSystemMXBean;
+import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Units;
 import io.ledgerwatch.cli.plan.UsageException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -23,7 +23,8 @@ public final class Jobs {
   @Option(
       names = "--jobs",
       paramLabel = "N",
-      description = "Runs at once. Default: a quarter of the cores, and in a campaign more while cores are idle; 1 above 5,000 transfers/s.")
+      description =
+          "Runs at once. Default: a quarter of the cores, and in a campaign more while cores are idle; 1 above 5,000 transfers/s.")
   private @Nullable Integer given;
 
   /** For small runs. */

@@ -1,6 +1,5 @@
 package io.ledgerwatch.cli.hunt;
 
-import java.nio.charset.StandardCharsets;
 import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.plan.Plan;
@@ -12,6 +11,7 @@ import io.ledgerwatch.cli.process.WarmJvm;
 import io.ledgerwatch.cli.process.WarmJvms;
 import io.ledgerwatch.report.Report;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

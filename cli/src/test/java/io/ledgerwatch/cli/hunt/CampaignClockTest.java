@@ -12,7 +12,8 @@ class CampaignClockTest {
   @Test
   void theEndFollowsFromTheRunsSoFarOrFromTheLimitWhicheverComesFirst() {
     CampaignClock clock =
-        new CampaignClock(() -> nanos, Duration.ofMinutes(50), Optional.of(Duration.ofHours(1)), () -> 2);
+        new CampaignClock(
+            () -> nanos, Duration.ofMinutes(50), Optional.of(Duration.ofHours(1)), () -> 2);
     assertThat(clock.left(200)).contains(Duration.ofMinutes(10));
     Duration started = clock.elapsed();
     nanos += Duration.ofMinutes(1).toNanos();

@@ -208,6 +208,10 @@ public record CampaignPage(
     } else {
       lines.addAll(progress.status(now));
     }
+    List<String> undecided = with(Verdict.INCONCLUSIVE).stream().map(RunResult::name).toList();
+    if (!undecided.isEmpty()) {
+      lines.add(Summary.row("no verdict", Words.names(undecided)));
+    }
     losses().ifPresent(text -> lines.add(Summary.row("lost", text)));
     failures()
         .forEach(

@@ -333,7 +333,9 @@ public record Telling(Report report, Violation violation) {
   private static String pairs(Map<String, String> settings) {
     return new TreeMap<>(settings)
         .entrySet().stream()
-            .map(each -> each.getKey() + " = " + each.getValue())
+            .map(
+                each ->
+                    each.getKey() + " = " + (each.getValue().isEmpty() ? "\"\"" : each.getValue()))
             .collect(Collectors.joining(", "));
   }
 }

@@ -1,6 +1,5 @@
 package io.ledgerwatch.mariadb.cluster;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import io.ledgerwatch.api.LocalCluster.Member;
 import io.ledgerwatch.api.kit.Confinement;
 import io.ledgerwatch.api.kit.Endpoint;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 

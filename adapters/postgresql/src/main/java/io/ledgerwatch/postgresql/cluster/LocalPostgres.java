@@ -1,6 +1,5 @@
 package io.ledgerwatch.postgresql.cluster;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.ClientTls;
 import io.ledgerwatch.api.kit.ClusterKeys;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;

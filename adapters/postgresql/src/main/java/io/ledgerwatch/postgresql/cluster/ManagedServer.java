@@ -185,7 +185,9 @@ final class ManagedServer {
     Map<String, String> own = new HashMap<>(more);
     own.put("port", Integer.toString(place.port));
     own.put("cluster_name", place.name);
-    control.write(place.name + ".conf", Configuration.of(release, asRun.options().walSegmentMb(), planSettings, own));
+    control.write(
+        place.name + ".conf",
+        Configuration.of(release, asRun.options().walSegmentMb(), planSettings, own));
   }
 
   /** Tells its script what to do when it has no current data. */
