@@ -41,9 +41,17 @@ STORES = {
     "mongodb": ("mongodb", "mongod"),
 }
 
+# What conda-forge lacks: the packages, which `apt-get update` makes known, and their programs.
+FROM_DEBIAN = {
+    "postgresql-15.20": (
+        ("postgresql-15=15.20-0+deb12u1", "postgresql-client-15=15.20-0+deb12u1"),
+        "usr/lib/postgresql/15/bin",
+    ),
+}
+
 STATEMENT = "wrong-statement"
 MONEY = f"(?!{STATEMENT})"
-UNION = "update-from-(union|table)"
+UNION = "update-from-union"
 MOVING_KEY = "clustered-by-balance"
 JOURNAL = ("store.options.journal=true",)
 GALERA = "store.options.replication=galera"

@@ -18,7 +18,7 @@ from pathlib import Path
 from queue import Queue
 from typing import Any
 
-from published import BUGS, STORES, Bug
+from published import BUGS, FROM_DEBIAN, STORES, Bug
 
 RATE = 500
 SEEDS = 5_000
@@ -37,10 +37,25 @@ def install(release: str, releases: Path) -> Path:
     package, server = STORES[store]
     home = releases.resolve() / release
     with INSTALLING:
-        if not (home / "bin" / server).exists():
+        if release in FROM_DEBIAN and not (home / "bin").exists():
+            unpack_from_debian(release, home)
+        elif not (home / "bin" / server).exists():
             create = ["micromamba", "create", "-q", "-y", "-p", home, "-c", "conda-forge"]
-            subprocess.run([*create, f"{package}={number}"], check=True, stdout=sys.stderr)
+            # PostgreSQL 12.3 needs the time zones, and its package does not say so.
+            subprocess.run(
+                [*create, "tzdata", f"{package}={number}"], check=True, stdout=sys.stderr
+            )
     return home / "bin" / server
+
+
+def unpack_from_debian(release: str, home: Path) -> None:
+    """It leaves the machine's own packages as they are."""
+    packages, programs = FROM_DEBIAN[release]
+    home.mkdir(parents=True, exist_ok=True)
+    subprocess.run(["apt-get", "download", *packages], cwd=home, check=True, stdout=sys.stderr)
+    for package in home.glob("*.deb"):
+        subprocess.run(["dpkg", "-x", package, home], check=True)
+    (home / "bin").symlink_to(programs)
 
 
 def is_packaged(release: str) -> bool:

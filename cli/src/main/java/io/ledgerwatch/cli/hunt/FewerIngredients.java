@@ -23,8 +23,8 @@ final class FewerIngredients {
   private FewerIngredients() {}
 
   /**
-   * The likeliest cuts first: what the finding does not point to, all ingredients, one kind, half
-   * of a kind, and then each.
+   * The likeliest cuts first: what the finding does not point to, all ingredients, all but the
+   * spellings or the jobs, one kind, half of a kind, and then each.
    *
    * @param finding the id of the failure
    */
@@ -35,6 +35,11 @@ final class FewerIngredients {
     Set<String> tables = tablesOf(plan, finding);
     cuts.add(all.stream().filter(one -> !bearsOn(plan, one, tables)).toList());
     cuts.add(all);
+    for (Kind kept : List.of(Kind.SPELLING, Kind.UPKEEP)) {
+      if (tables.isEmpty() && all.stream().anyMatch(one -> one.kind() == kept)) {
+        cuts.add(all.stream().filter(one -> one.kind() != kept && one.group().isEmpty()).toList());
+      }
+    }
     for (Kind kind : Kind.values()) {
       cuts.add(all.stream().filter(one -> one.kind() == kind).toList());
     }

@@ -193,6 +193,19 @@ class IngredientDrawTest {
     assertThat(ofTheBank.toToml()).doesNotContain("wallet");
   }
 
+  @Test
+  void aShrinkTriesTheSpellingsAloneBeforeItDropsOneKindAtATime() {
+    Plan plan =
+        PlanFile.of("plan", "store.kind = 'postgresql'")
+            .set(
+                "ingredients.use=['merge', 'small-cache', 'hash-index', 'analyze', 'serializable']")
+            .plan();
+
+    assertThat(FewerIngredients.of(plan, "missing-leg").subList(1, 3))
+        .map(IngredientDrawTest::names)
+        .containsExactly(List.of("merge", "serializable"), List.of("analyze", "serializable"));
+  }
+
   private static RunResult result(long seed, List<String> names, @Nullable String failure) {
     return new RunResult(
         "seed-" + seed,
