@@ -244,7 +244,7 @@ final class Pacer {
     if (limit.isSlow(storeNanos) || recentCommits < recentAttempts * MIN_SHARE) {
       limit.shrink(size);
     } else if (committed > 0 && size * 2 > largestRound()) {
-      limit.grow(size);
+      limit.grow(size, mostOwed());
     }
     limit.leapIfFar(begunWith.remove(), storeNanos);
     if (chains && rate > 0) {
