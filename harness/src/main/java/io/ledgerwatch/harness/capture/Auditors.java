@@ -385,7 +385,8 @@ public final class Auditors {
             .toList());
   }
 
-  private CompletableFuture<PieceTally> tallyNow(PieceSet set) {
+  /** The same as {@link #tally}, with no wait for a turn. */
+  public CompletableFuture<PieceTally> tallyNow(PieceSet set) {
     return send(CaptureCalls.TALLY, set, CaptureCalls.encode(set.pieces()))
         .thenApply(
             answer -> {

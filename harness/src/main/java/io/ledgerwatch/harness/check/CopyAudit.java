@@ -38,6 +38,20 @@ final class CopyAudit {
     }
   }
 
+  /** The reading of a window's snapshot. */
+  private static final class Scan {
+    final Window window;
+    final long startedAt;
+    final boolean overlaps;
+    @Nullable TalliedRead accounts;
+
+    Scan(Window window, long startedAt, boolean overlaps) {
+this.overlaps = overlaps;
+      this.window = window;
+      this.startedAt = startedAt;
+    }
+  }
+
   private final Loop loop;
   private final Windows windows;
   private final Checks checks;
@@ -47,7 +61,12 @@ final class CopyAudit {
   private final Runnable moved;
   private final Consumer<Window> snapshotAdded;
   private final Deque<Stretch> unchecked = new ArrayDeque<>();
+
+  /** The snapshots that it owes: those that have been begun, and those that have not. */
+  private final Deque<Scan> scans = new ArrayDeque<>();
+
   private final Deque<Window> unsnapped = new ArrayDeque<>();
+  private final ScanOverlap overlap;
 
   /** The last heartbeat found on the copy, and its position. */
   private long found;
@@ -61,13 +80,8 @@ final class CopyAudit {
   private @Nullable Window missed;
 
   private Window checked;
-  private @Nullable TalliedRead nextSnapshot;
-  private boolean snapping;
   private Window snapped;
-  private long snapshotNanos;
-
-  /** The quicker of the last two readings, as one may have waited out an absence. */
-  private long usualNanos;
+  private long overlappedNanos;
 
   CopyAudit(
       Loop loop,
@@ -86,6 +100,7 @@ final class CopyAudit {
     this.reader = reader;
     this.moved = moved;
     this.snapshotAdded = snapshotAdded;
+    overlap = new ScanOverlap(loop.nanoTime());
     checked = windows.verified();
     snapped = checked;
     found = checked.ordinal();
@@ -98,7 +113,28 @@ final class CopyAudit {
   }
 
   long snapshotNanos() {
-    return snapshotNanos;
+    return overlap.lastNanos();
+  }
+
+  /** How long the last snapshot that was checked took, if it began beside another; or 0. */
+  long overlappedNanos() {
+    return overlappedNanos;
+  }
+
+  /** Whether it would begin a new snapshot, though it has not read the last. */
+  boolean wantsToOverlap() {
+    return !scans.isEmpty() && unsnapped.isEmpty() && mayBegin(false);
+  }
+
+  private boolean mayBegin(boolean common) {
+    if (scans.isEmpty()) {
+      return true;
+    }
+    long now = loop.nanoTime();
+    Scan latest = scans.getLast();
+    // A scan that waits for a copy that is away is not slow.
+    long age = Math.min(now - latest.startedAt, now - reader.auditors().excusedAt(copy, true));
+    return latest.accounts == null && overlap.isDue(scans.size(), age, common, now) && reader.scansAtOnce();
   }
 
   /** A number that grows with each step towards a window, and stands still from there. */
@@ -109,7 +145,7 @@ final class CopyAudit {
   }
 
   boolean owesSnapshot() {
-    return !unsnapped.isEmpty();
+    return !scans.isEmpty() || !unsnapped.isEmpty();
   }
 
   /** The window through which its history has been checked, or passed over. */
@@ -119,8 +155,7 @@ final class CopyAudit {
 
   /** The same, with every snapshot up to there. */
   long checkedThrough() {
-    return unsnapped.stream()
-        .limit(2)
+    return Stream.concat(scans.stream().map(scan -> scan.window), unsnapped.stream().limit(2))
         .mapToLong(one -> one.ordinal() - 1)
         .reduce(historyThrough(), Math::min);
   }
@@ -161,8 +196,8 @@ final class CopyAudit {
       unsnappedGap |= reading.isGap();
     }
     // The first snapshot after a gap can be held only against the others'.
-    if (unsnappedGap && !unsnapped.isEmpty()) {
-      unsnapped.element().common = true;
+    if (unsnappedGap && owesSnapshot()) {
+      (scans.isEmpty() ? unsnapped.element() : scans.element().window).common = true;
       unsnappedGap = false;
     }
     // Behind a slow link, more windows must be on their way at once to keep up with new ones.
@@ -170,20 +205,12 @@ final class CopyAudit {
         .limit((long) WINDOWS_IN_FLIGHT + reader.auditors().patience().tenthsAway(copy))
         .filter(stretch -> !stretch.started)
         .forEach(this::read);
-    if (nextSnapshot != null && unsnapped.element().ordinal() <= historyThrough()) {
-      Window taken = unsnapped.remove();
-      // Continuity then reaches from the snapshot before it to the one after.
-      if (!nextSnapshot.isGap()) {
-        checks.snapshot(copy, taken, nextSnapshot);
-      }
-      nextSnapshot = null;
-      snapping = false;
-    }
-    if (!snapping && !unsnapped.isEmpty()) {
+    checkSnapshots();
+    if (!unsnapped.isEmpty() && mayBegin(unsnapped.stream().anyMatch(one -> one.common))) {
       while (unsnapped.size() > 1 && isNeedless(unsnapped.element())) {
         unsnapped.remove();
       }
-      snap(unsnapped.element());
+      snap(unsnapped.remove());
     }
     if (!finding && windows.last().ordinal() > found) {
       finding = true;
@@ -193,12 +220,26 @@ final class CopyAudit {
     }
   }
 
+  private void checkSnapshots() {
+    while (!scans.isEmpty()
+        && scans.element().accounts != null
+        && scans.element().window.ordinal() <= historyThrough()) {
+      Scan scan = scans.remove();
+      TalliedRead accounts = Objects.requireNonNull(scan.accounts);
+      // Continuity then reaches from the snapshot before it to the one after.
+      if (!accounts.isGap()) {
+        checks.snapshot(copy, scan.window, accounts);
+      }
+      overlappedNanos = scan.overlaps ? loop.nanoTime() - scan.startedAt : 0;
+    }
+  }
+
   /**
    * Without old reads, each snapshot that is owed would be the same present rows, rolled back. And
    * a copy that is behind catches up only if it moves on by more than a reading takes.
    */
   private boolean isNeedless(Window window) {
-    return !window.common && (!oldReads || window.markedAt - snapped.markedAt < 2 * usualNanos);
+    return !window.common && (!oldReads || window.markedAt - snapped.markedAt < 2 * overlap.usualNanos());
   }
 
   private boolean isAwaited(Heartbeat heartbeat) {
@@ -254,13 +295,12 @@ final class CopyAudit {
   /** Takes a window that has been given a snapshot after it was marked. */
   void oweSnapshot(Window window) {
     if (window.positions.containsKey(copy)) {
-      Window begun = snapping ? unsnapped.remove() : null;
       List<Window> owed =
           Stream.concat(unsnapped.stream(), Stream.of(window))
               .sorted(Comparator.comparingLong(Window::ordinal))
               .toList();
       unsnapped.clear();
-      Stream.concat(Stream.ofNullable(begun), owed.stream()).forEach(unsnapped::add);
+      unsnapped.addAll(owed);
     }
   }
 
@@ -275,24 +315,26 @@ final class CopyAudit {
   }
 
   private void snap(Window window) {
-    snapping = true;
     snapped = window;
-    long startedAt = loop.nanoTime();
-    Consumer<TalliedRead> accountsRead;
-    if (window.scanned.contains(copy)) {
-      accountsRead = new SlotScan(loop, reader, copy, window, this::takeSnapshot)::accountsRead;
-    } else {
-      accountsRead = this::takeSnapshot;
-    }
+    Scan scan = new Scan(window, loop.nanoTime(), !scans.isEmpty());
+    scans.add(scan);
+    Consumer<TalliedRead> done =
+        read -> {
+          scan.accounts = read;
+          moved.run();
+        };
+    Consumer<TalliedRead> accountsRead =
+        window.scanned.contains(copy)
+            ? new SlotScan(loop, reader, copy, window, done)::accountsRead
+            : done;
     Piece accounts = Piece.snapshot(copy, KeyRange.table(Keys.ACCOUNTS), window.own(copy));
     List<TalliedRead> first = new ArrayList<>();
-    reader.read(
+    reader.scan(
         accounts,
+        scan.overlaps,
         first::add,
         reading -> {
-          long took = loop.nanoTime() - startedAt;
-          usualNanos = Math.min(snapshotNanos, took);
-          snapshotNanos = took;
+          overlap.ended(loop.nanoTime() - scan.startedAt, loop.nanoTime());
           if (reading.isGap() && reader.auditors().layout().split(accounts).size() > 1) {
             PartSnapshot.gather(
                 reader, accounts, part -> accountsRead.accept(judged(window, first, part)));
@@ -311,10 +353,5 @@ final class CopyAudit {
       part.served().forEach(piece -> checks.pieceOfSnapshot(copy, window, piece));
     }
     return whole;
-  }
-
-  private void takeSnapshot(TalliedRead accounts) {
-    nextSnapshot = accounts;
-    moved.run();
   }
 }

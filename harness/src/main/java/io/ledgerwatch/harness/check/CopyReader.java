@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.capture.Capture;
@@ -94,6 +95,16 @@ public final class CopyReader {
     return scanned;
   }
 
+  /**
+   * Whether all calls for a snapshot are made at once. Otherwise it already keeps the copy as busy
+   * as it may, and a second one beside it would only slow it down.
+   */
+  boolean scansAtOnce() {
+    Piece accounts = Piece.snapshot(copy, KeyRange.table(Keys.ACCOUNTS), 0);
+    return auditors.sets(auditors.layout().split(accounts)).size()
+        <= auditors.callsAtOnce(accounts, snapshotPieces);
+  }
+
   /** The last thing that went wrong. */
   public String trouble() {
     return trouble;
@@ -170,19 +181,24 @@ public final class CopyReader {
 
   /** Gives a gap for a snapshot that is gone, and of a history whatever is left. */
   public void read(Piece whole, Consumer<TalliedRead> done) {
-    read(whole, part -> {}, done);
+    scan(whole, false, part -> {}, done);
   }
 
-  /** The same, which also hands on each part as it is tallied, whatever becomes of the rest. */
-  void read(Piece whole, Consumer<TalliedRead> parts, Consumer<TalliedRead> done) {
+  /**
+   * The same, which also hands on each part as it is tallied, whatever becomes of the rest.
+   *
+   * @param overlaps whether it is a snapshot that must not wait for the last one's turns to end
+   */
+  void scan(Piece whole, boolean overlaps, Consumer<TalliedRead> parts, Consumer<TalliedRead> done) {
     openReads++;
-    new Reading(whole, parts, done.andThen(reading -> openReads--)).start();
+    new Reading(whole, overlaps, parts, done.andThen(reading -> openReads--)).start();
   }
 
   /** One try at some work. Parts that were read around different holes would not add up. */
   private final class Reading {
     private final ClosableLoop attempt = new ClosableLoop(scope);
     private final Piece whole;
+ private final boolean overlaps;
     private final Consumer<TalliedRead> parts;
     private final Consumer<TalliedRead> done;
     private final List<Hole> missing;
@@ -192,7 +208,8 @@ public final class CopyReader {
     private PieceTally total = PieceTally.ZERO;
     private int tallied;
 
-    Reading(Piece whole, Consumer<TalliedRead> parts, Consumer<TalliedRead> done) {
+    Reading(Piece whole, boolean overlaps, Consumer<TalliedRead> parts, Consumer<TalliedRead> done) {
+this.overlaps = overlaps;
       this.whole = whole;
       this.parts = parts;
       this.done = done;
@@ -228,7 +245,7 @@ public final class CopyReader {
           attempt,
           ready.thenCompose(
               yes ->
-                  single ? searchingIfGone(set.first(), auditors.tally(set)) : auditors.tally(set)),
+                  single ? searchingIfGone(set.first(), call(set)) : call(set)),
           tally -> {
             TalliedRead call = new TalliedRead(set.pieces(), tally);
             calls.add(call);
@@ -242,7 +259,7 @@ public final class CopyReader {
           failure -> {
             if (!holes.in(whole).equals(missing)) {
               attempt.close();
-              new Reading(whole, parts, done).start();
+              new Reading(whole, overlaps, parts, done).start();
             } else if (whole.snapshot() && isCollected(failure)) {
               finish(TalliedRead.GAP);
             } else if (!single && isCollected(failure)) {
@@ -252,6 +269,10 @@ public final class CopyReader {
               attempt.schedule(RETRY, () -> tally(set, requireSameNumbers()));
             }
           });
+    }
+
+    private CompletableFuture<PieceTally> call(PieceSet set) {
+      return overlaps ? auditors.tallyNow(set) : auditors.tally(set);
     }
 
     /** A position may mean another commit in a new history, until the anchor is found there. */

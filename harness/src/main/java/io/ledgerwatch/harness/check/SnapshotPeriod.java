@@ -42,6 +42,9 @@ public final class SnapshotPeriod {
    * others half its own time to finish. After that it goes on alone.
    */
   boolean isOver(long passedNanos, Collection<CopyAudit> copies) {
+    if (passedNanos >= nanos && copies.stream().anyMatch(CopyAudit::wantsToOverlap)) {
+      return true;
+    }
     List<Long> done =
         copies.stream().filter(copy -> !copy.owesSnapshot()).map(CopyAudit::snapshotNanos).toList();
     if (done.isEmpty() || passedNanos < nanos) {
@@ -52,7 +55,7 @@ public final class SnapshotPeriod {
         || passedNanos >= Math.min(took * 3 / 2, PROMISE.toNanos() - took);
   }
 
-  /** The period if it is longer than usual, and otherwise 0. No reading overlaps the next. */
+  /** The period if it is longer than usual, and otherwise 0. */
   public long spacedNanos() {
     long apart = Math.max(nanos, latestNanos);
     return apart > usual ? apart : 0;

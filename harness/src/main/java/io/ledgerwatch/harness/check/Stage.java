@@ -9,6 +9,7 @@ package io.ledgerwatch.harness.check;
  * @param excusedAt when it last waited for something other than the audit
  * @param ofOneCopy if so, standing still may only mean that the copy does not answer
  * @param linkNanos how much of its lag a slow link to that copy explains
+ * @param overlappedNanos how long its last work took, if that began before the work before it had ended; or 0
  */
 public record Stage(
     String name,
@@ -17,7 +18,8 @@ public record Stage(
     long lagNanos,
     long excusedAt,
     boolean ofOneCopy,
-    long linkNanos) {
+    long linkNanos,
+ long overlappedNanos) {
   public Stage(
       String name,
       boolean snapshots,
@@ -25,10 +27,14 @@ public record Stage(
       long lagNanos,
       long excusedAt,
       boolean ofOneCopy) {
-    this(name, snapshots, reachedAt, lagNanos, excusedAt, ofOneCopy, 0);
+    this(name, snapshots, reachedAt, lagNanos, excusedAt, ofOneCopy, 0, 0);
   }
 
   Stage behindALink(long nanos) {
-    return new Stage(name, snapshots, reachedAt, lagNanos, excusedAt, ofOneCopy, nanos);
+    return new Stage(name, snapshots, reachedAt, lagNanos, excusedAt, ofOneCopy, nanos, overlappedNanos);
+  }
+
+  Stage overlapped(long nanos) {
+    return new Stage(name, snapshots, reachedAt, lagNanos, excusedAt, ofOneCopy, linkNanos, nanos);
   }
 }

@@ -15,6 +15,9 @@ final class SnapshotGauge implements Gauge {
   /** Damage at rest may just miss one snapshot, and then waits for the whole of the next. */
   private static final double PROMISE_SECONDS = SnapshotPeriod.PROMISE.toSeconds() / 2.0;
 
+  /** Snapshots that overlap keep the promise for longer, so the first cut waits for this. */
+  private static final double OVERLAPPING_SECONDS = 16;
+
   /** The deadline in a bank that takes no time to read. */
   private static final double AIM_SECONDS = 4;
 
@@ -48,11 +51,14 @@ final class SnapshotGauge implements Gauge {
   /** A plan that is being met is slowed for the promise, and never for the aim. */
   @Override
   public void see(Stage stage, boolean planIsMet, long now) {
-    rate.aimAt(Math.min(PROMISE_SECONDS, planIsMet ? PROMISE_SECONDS : AIM_SECONDS + 2 * quickest));
+    double promise = rate.allowed() == StageRate.UNLIMITED ? OVERLAPPING_SECONDS : PROMISE_SECONDS;
+rate.aimAt(planIsMet ? promise : Math.min(PROMISE_SECONDS, AIM_SECONDS + 2 * quickest));
     Turn turn = turns.getOrDefault(stage.name(), new Turn(stage, now));
-    double took = (now - turn.begunAt) / 1e9;
-    double load = (commits.at(now) - commits.at(turn.begunAt)) / took;
     boolean done = stage.reachedAt() != turn.stage.reachedAt();
+    boolean overlapped = done && stage.overlappedNanos() > 0 && (!stage.ofOneCopy() || now - stage.excusedAt() > stage.overlappedNanos());
+    long since = overlapped ? now - stage.overlappedNanos() : turn.begunAt;
+    double took = (now - since) / 1e9;
+    double load = (commits.at(now) - commits.at(since)) / took;
     boolean atWork = turn.stage.lagNanos() > 0;
     boolean excused = stage.excusedAt() != turn.stage.excusedAt();
     // No snapshot can end while the store commits no heartbeat.
@@ -74,7 +80,7 @@ final class SnapshotGauge implements Gauge {
     }
     if (done) {
       lastSeconds = seconds;
-      rate.finished(new StageRate.Work(turn.begunAt, seconds, load, load), now);
+      rate.finished(new StageRate.Work(since, seconds, load, load), now);
     } else if (excused && stage.lagNanos() / 1e9 > rate.goal()) {
       rate.release();
     }

@@ -15,7 +15,6 @@ import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.schedule.SlowingSchedule;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
@@ -30,27 +29,18 @@ class SlowScanSimulationTest {
   private static final Duration PROMISED = Duration.ofSeconds(30);
 
   @Test
-  @KnownIssue(
-      value = "damage at rest waits for one slow scan to end, and then for the whole of the next",
-      failsWith = "nothing by .*committed=[1-9].*FAIL.*damaged-row")
   void damageAtRestIsReportedInTimeThoughScansAreSlow() {
     assertThat(Schedules.requireAllHold(2, SlowScans::new)).containsKey("in time");
   }
 
   /** They happen to quicken just as the rate is lowered. */
   @Test
-  @KnownIssue(
-      value = "the rate is halved for slow scans, to find out that less load does not quicken them",
-      failsWith = "SETTLES: [0-9.]+ a second, not 160.*PASS")
   void scansThatAreSlowAtAnyRateCostUnderAFifthOfTheLoad() {
     Schedules.requireAllHold(
         1, seed -> SlowingSchedule.withScansOf((copy, passed) -> passed < 0.1 ? 18_700 : 13_000));
   }
 
   @Test
-  @KnownIssue(
-      value = "only a snapshot that every copy has finished verifies anything",
-      failsWith = "SETTLES: lag [0-9]+.*PASS")
   void andKeepTheAuditWithinAMinute() {
     Map<String, Long> millis =
         Map.of("primary", 11_300L, "replica-1", 18_700L, "replica-2", 17_000L, "follower", 15_500L);
