@@ -131,3 +131,8 @@ The aim of 1,500,000 verified a second was missed by 15%. Seven stretches of 4 s
 - **The opening takes 37 s, of which the machines wait for 65%.** Hosts find each other until about 12 s, Java starts until 19 s, and the commit nodes are busy starting until about 28 s.
 
 All visits together took 233 core-hours.
+
+## The question for the fourth visit, written before it
+
+The samples of the third visit show two causes that only one-core machines of unequal speed have. Clients send their batches to the commit groups in turn, so what is in flight gathers at the slowest leader. And the dip of 8 s came 30 s into the load, when every shard wrote its checkpoint at once.
+On the same 300 machines, what do a choice of the quicker group and a paced checkpoint gain, with the two builds run in turn?

@@ -24,6 +24,14 @@ final class Checkpointer implements AutoCloseable {
   /** Between the two, a checkpoint is worth it once changes outweigh the rows this many times. */
   private static final long WORTH = 3;
 
+  /**
+   * The writer rests this many times as long as a page took, up to a limit. On a machine with one
+   * core, a large table that is written in one go would hold up its readers for seconds.
+   */
+  private static final long REST = 5;
+
+  private static final long MOST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
   private final TableFiles files;
   private final ThreadLoop loop;
   private final Table table;
@@ -36,6 +44,9 @@ final class Checkpointer implements AutoCloseable {
   private long pinsDueAt;
   private long finishedAt;
   private long loggedBytes;
+
+  /** When the writing thread last began a page. */
+  private long pageBegunAt;
 
   Checkpointer(
       TableFiles files, ThreadLoop loop, Table table, PinBook pins, LongFunction<Image> pages) {
@@ -126,6 +137,11 @@ final class Checkpointer implements AutoCloseable {
 
   private Image page(long fromKey) {
     try {
+      if (fromKey != 0) {
+        long took = System.nanoTime() - pageBegunAt;
+        TimeUnit.NANOSECONDS.sleep(Math.min(MOST_REST_NANOS, REST * took));
+      }
+      pageBegunAt = System.nanoTime();
       return CompletableFuture.supplyAsync(() -> pages.apply(fromKey), loop::executeLast).get();
     } catch (ExecutionException | InterruptedException e) {
       throw StoreException.of(e);

@@ -18,7 +18,6 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -29,10 +28,10 @@ public final class CommitClient {
   private final Network network;
   private final Router router;
 
-  /** The groups that take transactions, each in turn: all but the first, if there are others. */
+  /** The groups that take transactions: all but the first, if there are others. */
   private final List<Router> takers;
 
-  private final AtomicInteger turn;
+  private final Takers turns;
 
   public CommitClient(RefStoreLayout layout, Network network) {
     this.network = network;
@@ -43,12 +42,15 @@ public final class CommitClient {
             : IntStream.rangeClosed(2, layout.commitGroups())
                 .mapToObj(group -> new Router(network, RefStoreLayout.commitNodes(group)))
                 .toList();
-    turn = new AtomicInteger(network.self().hashCode());
+    turns = new Takers(takers.size(), network.self().hashCode());
   }
 
   /** Tries each transaction at most once. The future never fails. */
   public CompletableFuture<Commits> commit(Transactions batch) {
-    return commit(takers.get(Math.floorMod(turn.getAndIncrement(), takers.size())), batch);
+    long sentAt = System.nanoTime();
+    int group = turns.next(sentAt);
+    return commit(takers.get(group), batch)
+        .whenComplete((answers, never) -> turns.answered(group, sentAt, System.nanoTime()));
   }
 
   /** The same, through any nodes that answer as the leader does. */
