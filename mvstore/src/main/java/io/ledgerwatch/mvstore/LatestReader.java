@@ -14,13 +14,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the newest rows of a shard from the first of its nodes that answers. Any copy will do,
+ * Reads the newest rows of a shard from the first of its nodes that answers about as quickly as most. Any copy will do,
  * since a write that is based on a stale row is refused. Thread-safe.
  */
 final class LatestReader {
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
   private final Network network;
+  private final SlowNodes slow = new SlowNodes();
 
   /** Nodes that failed, each with the latest call that tests whether it is back. */
   private final Map<String, CompletableFuture<?>> away = new ConcurrentHashMap<>();
@@ -46,11 +47,13 @@ final class LatestReader {
           .thenApply(in -> decode(node, in));
     }
     List<String> others = nodes.subList(1, nodes.size());
-    if (away.computeIfPresent(node, this::probe) != null) {
+    long sentAt = System.nanoTime();
+    if (away.computeIfPresent(node, this::probe) != null || slow.isRelieved(node, sentAt)) {
       return read(others, request);
     }
     CompletableFuture<Latest> reply =
         network.call(node, TableCalls.LATEST, request, PATIENCE).thenApply(in -> decode(node, in));
+    reply.thenRun(() -> slow.answered(node, sentAt, System.nanoTime()));
     return reply.exceptionallyCompose(
         failure -> {
           away.put(node, reply);
