@@ -14,8 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the newest rows of a shard from the first of its nodes that answers about as quickly as most. Any copy will do,
- * since a write that is based on a stale row is refused. Thread-safe.
+ * Reads the newest rows of a shard from the first of its nodes that answers about as quickly as
+ * most. Any copy will do, since a write that is based on a stale row is refused. Thread-safe.
  */
 final class LatestReader {
   private static final Duration PATIENCE = Duration.ofMillis(500);

@@ -46,7 +46,7 @@ final class CopyAudit {
     @Nullable TalliedRead accounts;
 
     Scan(Window window, long startedAt, boolean overlaps) {
-this.overlaps = overlaps;
+      this.overlaps = overlaps;
       this.window = window;
       this.startedAt = startedAt;
     }
@@ -134,7 +134,9 @@ this.overlaps = overlaps;
     Scan latest = scans.getLast();
     // A scan that waits for a copy that is away is not slow.
     long age = Math.min(now - latest.startedAt, now - reader.auditors().excusedAt(copy, true));
-    return latest.accounts == null && overlap.isDue(scans.size(), age, common, now) && reader.scansAtOnce();
+    return latest.accounts == null
+        && overlap.isDue(scans.size(), age, common, now)
+        && reader.scansAtOnce();
   }
 
   /** A number that grows with each step towards a window, and stands still from there. */
@@ -239,7 +241,8 @@ this.overlaps = overlaps;
    * a copy that is behind catches up only if it moves on by more than a reading takes.
    */
   private boolean isNeedless(Window window) {
-    return !window.common && (!oldReads || window.markedAt - snapped.markedAt < 2 * overlap.usualNanos());
+    return !window.common
+        && (!oldReads || window.markedAt - snapped.markedAt < 2 * overlap.usualNanos());
   }
 
   private boolean isAwaited(Heartbeat heartbeat) {

@@ -189,7 +189,8 @@ public final class CopyReader {
    *
    * @param overlaps whether it is a snapshot that must not wait for the last one's turns to end
    */
-  void scan(Piece whole, boolean overlaps, Consumer<TalliedRead> parts, Consumer<TalliedRead> done) {
+  void scan(
+      Piece whole, boolean overlaps, Consumer<TalliedRead> parts, Consumer<TalliedRead> done) {
     openReads++;
     new Reading(whole, overlaps, parts, done.andThen(reading -> openReads--)).start();
   }
@@ -198,7 +199,7 @@ public final class CopyReader {
   private final class Reading {
     private final ClosableLoop attempt = new ClosableLoop(scope);
     private final Piece whole;
- private final boolean overlaps;
+    private final boolean overlaps;
     private final Consumer<TalliedRead> parts;
     private final Consumer<TalliedRead> done;
     private final List<Hole> missing;
@@ -208,8 +209,9 @@ public final class CopyReader {
     private PieceTally total = PieceTally.ZERO;
     private int tallied;
 
-    Reading(Piece whole, boolean overlaps, Consumer<TalliedRead> parts, Consumer<TalliedRead> done) {
-this.overlaps = overlaps;
+    Reading(
+        Piece whole, boolean overlaps, Consumer<TalliedRead> parts, Consumer<TalliedRead> done) {
+      this.overlaps = overlaps;
       this.whole = whole;
       this.parts = parts;
       this.done = done;
@@ -243,9 +245,7 @@ this.overlaps = overlaps;
       boolean single = set.pieces().size() == 1;
       ask(
           attempt,
-          ready.thenCompose(
-              yes ->
-                  single ? searchingIfGone(set.first(), call(set)) : call(set)),
+          ready.thenCompose(yes -> single ? searchingIfGone(set.first(), call(set)) : call(set)),
           tally -> {
             TalliedRead call = new TalliedRead(set.pieces(), tally);
             calls.add(call);

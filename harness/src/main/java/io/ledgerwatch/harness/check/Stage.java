@@ -9,7 +9,8 @@ package io.ledgerwatch.harness.check;
  * @param excusedAt when it last waited for something other than the audit
  * @param ofOneCopy if so, standing still may only mean that the copy does not answer
  * @param linkNanos how much of its lag a slow link to that copy explains
- * @param overlappedNanos how long its last work took, if that began before the work before it had ended; or 0
+ * @param overlappedNanos how long its last work took, if that began before the work before it had
+ *     ended; or 0
  */
 public record Stage(
     String name,
@@ -19,7 +20,7 @@ public record Stage(
     long excusedAt,
     boolean ofOneCopy,
     long linkNanos,
- long overlappedNanos) {
+    long overlappedNanos) {
   public Stage(
       String name,
       boolean snapshots,
@@ -31,7 +32,8 @@ public record Stage(
   }
 
   Stage behindALink(long nanos) {
-    return new Stage(name, snapshots, reachedAt, lagNanos, excusedAt, ofOneCopy, nanos, overlappedNanos);
+    return new Stage(
+        name, snapshots, reachedAt, lagNanos, excusedAt, ofOneCopy, nanos, overlappedNanos);
   }
 
   Stage overlapped(long nanos) {

@@ -20,7 +20,8 @@ record Stages(Windows windows, Auditors auditors, long delayNanos, long now) {
     copies.forEach(
         (copy, audit) -> {
           histories.add(ofCopy(copy, false, audit.historyThrough()));
-          snapshots.add(ofCopy(copy, true, audit.checkedThrough()).overlapped(audit.overlappedNanos()));
+          snapshots.add(
+              ofCopy(copy, true, audit.checkedThrough()).overlapped(audit.overlappedNanos()));
         });
     List<Stage> all = new ArrayList<>(histories);
     all.addAll(snapshots);
@@ -55,7 +56,8 @@ record Stages(Windows windows, Auditors auditors, long delayNanos, long now) {
   private static Stage foremost(String name, List<Stage> copies) {
     Stage best = copies.stream().min(Comparator.comparingLong(Stage::lagNanos)).orElseThrow();
     return new Stage(name, best.snapshots(), best.reachedAt(), best.lagNanos(), 0, false)
-        .behindALink(nearest(copies)).overlapped(best.overlappedNanos());
+        .behindALink(nearest(copies))
+        .overlapped(best.overlappedNanos());
   }
 
   private Stage stage(

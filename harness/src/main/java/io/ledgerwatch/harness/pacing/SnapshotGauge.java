@@ -52,10 +52,13 @@ final class SnapshotGauge implements Gauge {
   @Override
   public void see(Stage stage, boolean planIsMet, long now) {
     double promise = rate.allowed() == StageRate.UNLIMITED ? OVERLAPPING_SECONDS : PROMISE_SECONDS;
-rate.aimAt(planIsMet ? promise : Math.min(PROMISE_SECONDS, AIM_SECONDS + 2 * quickest));
+    rate.aimAt(planIsMet ? promise : Math.min(PROMISE_SECONDS, AIM_SECONDS + 2 * quickest));
     Turn turn = turns.getOrDefault(stage.name(), new Turn(stage, now));
     boolean done = stage.reachedAt() != turn.stage.reachedAt();
-    boolean overlapped = done && stage.overlappedNanos() > 0 && (!stage.ofOneCopy() || now - stage.excusedAt() > stage.overlappedNanos());
+    boolean overlapped =
+        done
+            && stage.overlappedNanos() > 0
+            && (!stage.ofOneCopy() || now - stage.excusedAt() > stage.overlappedNanos());
     long since = overlapped ? now - stage.overlappedNanos() : turn.begunAt;
     double took = (now - since) / 1e9;
     double load = (commits.at(now) - commits.at(since)) / took;

@@ -67,7 +67,9 @@ class ScanOverlapTest {
       if (scans.get(0).secondsLeft <= 0) {
         Scan done = scans.remove(0);
         overlap.ended(now - done.begun * TICK_NANOS, now);
-if (tick > TICKS / 2) {delays.add((tick - done.previousBegun) / 10.0);}
+        if (tick > TICKS / 2) {
+          delays.add((tick - done.previousBegun) / 10.0);
+        }
       }
     }
     return new Result(delays, 2.0 * overlapped / TICKS);
