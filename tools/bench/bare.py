@@ -32,7 +32,8 @@ def bare(plan: str, shape: str, cores: str, settings: list[str]) -> int:
         f" CPU {client // 1000}+{store // 1000} s, {client / (client + store):.0%} in the client",
         flush=True,
     )
-    return int(result["per_second"])
+    # A source can outrun its replicas, and a run verifies only what they have applied.
+    return int(result["applied_per_second"])
 
 
 def checked(plan: str, cores: str, settings: list[str]) -> int:
