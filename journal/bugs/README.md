@@ -486,6 +486,7 @@ A race, or knowledge that ended with a process:
 
 Since 0.4.0, by harm alone:
 
+- [A transfer that was prepared before a clone was missing from that member's history](prepare-before-a-clone.md)
 - [A binlog that ends in zeros stopped the audit](binlog-ends-in-zeros.md)
 - [An emptied replica gets no finding](emptied-replica-gets-no-finding.md)
 - [A member that kept restarting was never verified](backlog-asked-for-whole.md)

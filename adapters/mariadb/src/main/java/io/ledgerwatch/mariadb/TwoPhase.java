@@ -3,6 +3,7 @@ package io.ledgerwatch.mariadb;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.mariadb.binlog.Binlog;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
@@ -36,7 +37,7 @@ record TwoPhase(String name) {
 
   private static TwoPhase of(long slot, byte[] receipt) {
     long sequence = Long.parseLong(new String(receipt, US_ASCII).split(" ", 2)[0]);
-    return new TwoPhase("'ledgerwatch-" + slot + "-" + sequence + "'");
+    return new TwoPhase("'" + Binlog.TRANSFERS_XID + slot + "-" + sequence + "'");
   }
 
   /** After a deadlock the transaction has ended already, and must still be rolled back. */

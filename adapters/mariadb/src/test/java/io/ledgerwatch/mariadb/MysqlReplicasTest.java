@@ -195,6 +195,33 @@ class MysqlReplicasTest extends LedgersOnServers {
     assertThat(answer).as("keeps its relay log").isPresent();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTransferWhosePrepareOneMemberLacksGetsItsRowsFromAnother(boolean cloned) throws Exception {
+    String name = "'ledgerwatch-7-1'";
+    long prepared;
+    try (Connection session = cluster.admin(0).connections(LIMIT).take()) {
+      for (String step :
+          List.of("XA START " + name, EDIT, "XA END " + name, "XA PREPARE " + name)) {
+        Sql.execute(session, step);
+      }
+      newest(1);
+      if (cloned) {
+        cluster.wipe(1);
+        cluster.start(1);
+        cluster.awaitWell();
+        store.close();
+        store = adapter.open(settings);
+      } else {
+        purge(1);
+      }
+      prepared = newest(1);
+      Sql.execute(session, "XA COMMIT " + name);
+    }
+
+    assertThat(history(1, prepared)).containsExactly(sql(0) + " 100 101");
+  }
+
   @Test
   void aStatementThatOpenedOnlyOtherDatabasesIsPassedOver() {
     auditTheSourceAlone();

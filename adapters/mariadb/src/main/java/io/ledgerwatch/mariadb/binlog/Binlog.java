@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One member's changes, from its own binlog. Its methods block. */
 public interface Binlog extends FeedSource, AutoCloseable {
+  /** What the name of a transfer's XA transaction begins with. */
+  String TRANSFERS_XID = "ledgerwatch-";
+
   /** As {@link #newest}, and drops the cache if the member has gone back. */
   long checkedNewest();
 

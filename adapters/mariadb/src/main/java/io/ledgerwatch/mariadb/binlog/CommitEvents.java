@@ -45,6 +45,7 @@ public final class CommitEvents {
   private boolean hasStatements;
   private boolean writesByText;
   private boolean undecoded;
+  private boolean finished;
 
   /** Gives the shape of the rows that follow a table's map, if it can be known. */
   public interface Shapes {
@@ -108,6 +109,10 @@ public final class CommitEvents {
 
   /** Takes the commit's end. Only then does it tell what the commit did. */
   void finish() {
+    if (finished) {
+      return;
+    }
+    finished = true;
     steps.kept().forEach(Runnable::run);
     if (undecoded && !writes.reach().isEmpty()) {
       doubt(Doubt.UNDECODED);

@@ -90,12 +90,21 @@ public final class CommitReader {
 
   /** The reader of one feed from a server. */
   public static CommitReader of(
-      MariaServer server, Connections connections, Database database, CommitOrder order) {
+      MariaServer server,
+      List<MariaServer> others,
+      Connections connections,
+      Database database,
+      CommitOrder order) {
     Function<Place, CommitEvents> gatherers = CommitEvents.forOneFeed(database, connections);
     return new CommitReader(
         gatherers,
         order,
-        new PrepareSearch(server, gatherers, () -> ServerTokens.loadedAt(connections, database)));
+        new PrepareSearch(
+            server,
+            gatherers,
+            () -> ServerTokens.loadedAt(connections, database),
+            others,
+            database));
   }
 
   public CommitReader(

@@ -1,11 +1,19 @@
 package io.ledgerwatch.mariadb.binlog;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.mariadb.binlog.CommitReader.Commit;
+import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaServer;
+import io.ledgerwatch.sql.Connections;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -14,12 +22,18 @@ import java.util.function.LongSupplier;
  * reads the file up to that commit, and then the earlier files, newest first.
  *
  * @param tablesMadeAt gives the second in which the member made the run's tables
+ * @param others the members whose binlogs may have the prepare of one of the run's transfers
  */
 record PrepareSearch(
     MariaServer server,
     Function<CommitReader.Place, CommitEvents> gatherers,
-    LongSupplier tablesMadeAt)
+    LongSupplier tablesMadeAt,
+    List<MariaServer> others,
+    Database database)
     implements CommitReader.Prepares {
+  /** How the binlog spells the id of a transfer's transaction, up to its slot. */
+  private static final String OF_A_TRANSFER =
+      "X'" + HexFormat.of().formatHex(Binlog.TRANSFERS_XID.getBytes(US_ASCII));
 
   @Override
   public Map<String, CommitEvents> before(String xid, String file, long offset) {
@@ -31,10 +45,45 @@ record PrepareSearch(
         found.put(xid, prepared);
       }
     }
-    if (!found.containsKey(xid) && reachesBackToTheTables(files.get(0))) {
+    if (!found.containsKey(xid) && xid.startsWith(OF_A_TRANSFER)) {
+      // It came with a clone, or its file is purged. The transfer still changes rows here.
+      onAnotherMember(xid).ifPresent(prepared -> found.put(xid, prepared));
+    } else if (!found.containsKey(xid) && reachesBackToTheTables(files.get(0))) {
       found.put(xid, gatherers.apply(new CommitReader.Place(file, offset)));
     }
     return found;
+  }
+
+  /** Fails, so that it is asked again, if only a member that does not answer may have it. */
+  private Optional<CommitEvents> onAnotherMember(String xid) {
+    StoreException away = null;
+    for (MariaServer other : others) {
+      try (Connections connections = other.connections(BinlogFeed.SILENCE)) {
+        List<String> files = connections.call(Binlog::files);
+        for (int i = files.size() - 1; i >= 0; i--) {
+          List<CommitEvents> seen = new ArrayList<>();
+          read(
+              other,
+              CommitEvents.forOneFeed(database, connections),
+              new Stretch(files.get(i), Long.MAX_VALUE),
+              reader ->
+                  Optional.ofNullable(reader.prepared().get(xid))
+                      .filter(one -> !seen.contains(one))
+                      .ifPresent(seen::add));
+          if (!seen.isEmpty()) {
+            CommitEvents last = seen.get(seen.size() - 1);
+            last.finish();
+            return Optional.of(last);
+          }
+        }
+      } catch (StoreException e) {
+        away = e;
+      }
+    }
+    if (away != null) {
+      throw away;
+    }
+    return Optional.empty();
   }
 
   /**
@@ -54,12 +103,20 @@ record PrepareSearch(
 
   /** The transactions that a file prepares before an offset, and has not ended by then. */
   private Map<String, CommitEvents> undecided(String file, long offset) {
-    Stretch stretch = new Stretch(file, offset);
+    return read(server, gatherers, new Stretch(file, offset), reader -> {}).prepared();
+  }
+
+  private static CommitReader read(
+      MariaServer server,
+      Function<CommitReader.Place, CommitEvents> gatherers,
+      Stretch stretch,
+      Consumer<CommitReader> afterEachEvent) {
     CommitReader reader = new CommitReader(gatherers, stretch, CommitReader.Prepares.NONE);
     EventDecoder decoder = new EventDecoder(reader);
     BinlogDump.Events events =
         event -> {
           var unused = decoder.accept(event);
+          afterEachEvent.accept(reader);
           if (stretch.ended) {
             throw new IOException("the search has ended");
           }
@@ -68,7 +125,7 @@ record PrepareSearch(
       server.once(
           BinlogFeed.SILENCE,
           connection -> {
-            new BinlogDump(file, BinlogFeed.FILE_START, events).run(connection);
+            new BinlogDump(stretch.file, BinlogFeed.FILE_START, events).run(connection);
             return true;
           });
     } catch (StoreException e) {
@@ -76,7 +133,7 @@ record PrepareSearch(
         throw e;
       }
     }
-    return reader.prepared();
+    return reader;
   }
 
   /** Asks for the commits of one file that begin before an offset, and delivers none. */

@@ -190,7 +190,7 @@ public final class GaleraLog implements Binlog {
         server,
         start.file(),
         start.offset(),
-        CommitReader.of(server, connections, database, order));
+        CommitReader.of(server, List.of(), connections, database, order));
   }
 
   /** Only the stream has the time of an event. This one delivers no commit. */

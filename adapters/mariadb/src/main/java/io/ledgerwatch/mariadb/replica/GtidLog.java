@@ -175,7 +175,7 @@ public final class GtidLog implements Binlog {
             server,
             start.file(),
             start.offset(),
-            CommitReader.of(server, connections, database, order));
+            CommitReader.of(server, others, connections, database, order));
     openFeeds.incrementAndGet();
     feed.whenEnded(openFeeds::decrementAndGet);
     return feed;
