@@ -78,4 +78,19 @@ A transfer to an empty slot fits any run. On a fleet it now also reads the run's
 
 ## What real systems showed
 
+Forty fresh seeds had eight legs, three currencies, holds and, where the store takes them, shared limits at serializable. They drew faults and no ingredients.
+
+| store | seeds | faults | passed |
+|---|---|---|---|
+| reference | 5 | 13 | 5 |
+| PostgreSQL, with its subscriber | 6 | 15 | 6 |
+| MySQL | 5 | 12 | 5 |
+| MariaDB, with replicas and as Galera | 6 | 15 | 6 |
+| MongoDB | 5 | 13 | 5 |
+| etcd | 5 | 13 | 5 |
+| a Kafka topic | 5 | 10 | 5 |
+| a subscriber that is held back | 3 | 6 | 1 |
+
+None failed. The other two were inconclusive, because no payment of eight legs committed. The machine's load average was over 300 then, a median transfer took 0.4 and 1.1 s, and PostgreSQL refused most of the long ones at serializable. On a calmer machine the same plan passed four seeds of four, those two among them.
+
 `etcdctl make-mirror` copies every key again when it starts, and deletes none. After a restart the mirror kept seven holds that had been captured meanwhile. With no restart it passes.

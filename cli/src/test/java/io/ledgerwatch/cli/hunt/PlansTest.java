@@ -105,6 +105,25 @@ class PlansTest {
   }
 
   @Test
+  void aBuiltInFaultThatAHostCannotHaveIsLeftOutWithTheCause() {
+    String plan =
+        """
+        store.kind = 'etcd'
+        store.endpoints = ['a:1', 'b:1', 'c:1']
+        store.commands.start = 'true'
+        store.commands.via = '{ cat >/dev/null; echo member etcd; echo lacks queue the program perl; }; :'
+        """;
+
+    FaultDraw draw = new FaultDraw(PlanFile.of("plan", plan).plan(), Set.of());
+
+    assertThat(draw.leftOut())
+        .filteredOn(move -> move.contains("its host lacks"))
+        .singleElement()
+        .asString()
+        .contains("ahead of the others", "the program perl");
+  }
+
+  @Test
   void thePlansOwnLengthsAndActionsAreDrawn() {
     PlanFile file = PlanFile.quick().set("duration=1h").set("store.commands.reinit='true'");
     Plan base =
