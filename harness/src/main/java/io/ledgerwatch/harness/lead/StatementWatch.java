@@ -8,6 +8,7 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.exhibit.StatementExhibit;
+import io.ledgerwatch.harness.check.SideCheck;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Statements;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Asks one copy its statements, one at a time: again and again under load, and after it once more
  * of every subject, in a transaction that shows a heartbeat of the close.
  */
-final class StatementWatch {
+final class StatementWatch implements SideCheck {
   private static final Duration PERIOD = Duration.ofMillis(20);
 
   /** After a routine statement, a failure, or one with no subject. Facts are told no more often. */
@@ -87,12 +88,14 @@ final class StatementWatch {
    * Grows while a statement that the close waits for is slow, and has taken longer than any earlier
    * try.
    */
-  long headway() {
+  @Override
+  public long headway() {
     return tasks.stream().mapToLong(task -> task.longestNanos + (task.done ? 1 : 0)).sum();
   }
 
   /** Gives up the statement that is under way. */
-  void stop() {
+  @Override
+  public void stop() {
     if (unwanted != null) {
       unwanted.complete(null);
     }

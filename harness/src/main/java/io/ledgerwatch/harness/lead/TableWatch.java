@@ -11,6 +11,7 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.TableExhibit;
 import io.ledgerwatch.audit.judge.Grouping;
+import io.ledgerwatch.harness.check.SideCheck;
 import io.ledgerwatch.harness.facts.ComparedTables;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * disagrees, the next waits until each member shows a heartbeat that was sent later. A table that
  * every member then gives as it did before has stood still across that heartbeat, and is different.
  */
-final class TableWatch {
+final class TableWatch implements SideCheck {
   private static final Duration PERIOD = Duration.ofMillis(50);
   private static final long REST_AFTER_A_FAILURE_NANOS = Duration.ofMillis(500).toNanos();
   private static final String NO_TABLE = "no such table";
@@ -79,7 +80,8 @@ final class TableWatch {
   }
 
   /** The members must agree in snapshots that show this heartbeat, or a later one. */
-  void owe(long ordinal) {
+  @Override
+  public void owe(long ordinal) {
     if (ordinal > owed && !members.isEmpty()) {
       owed = ordinal;
       keeper.learn(Facts.of(new ComparedTables(owed, 0, 0, "")));
@@ -89,12 +91,14 @@ final class TableWatch {
   }
 
   /** Grows while a member's tables are read further than they were before. */
-  long headway() {
+  @Override
+  public long headway() {
     return headway;
   }
 
   /** Gives up the reads that are under way. */
-  void stop() {
+  @Override
+  public void stop() {
     members.forEach(Member::cancel);
   }
 

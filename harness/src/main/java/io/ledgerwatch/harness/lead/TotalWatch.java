@@ -17,6 +17,7 @@ import io.ledgerwatch.audit.copy.Present;
 import io.ledgerwatch.audit.exhibit.SumExhibit;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.check.AuditStatus;
+import io.ledgerwatch.harness.check.SideCheck;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.OwnSums;
@@ -40,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * first. If that shows the open bank, the total must too. If not, the copy still owes one, and
  * whether it may be so far back is judged by its reads.
  */
-final class TotalWatch {
+final class TotalWatch implements SideCheck {
   private static final Duration PERIOD = Duration.ofMillis(100);
   private static final long LEAST_REST_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -118,17 +119,20 @@ final class TotalWatch {
   }
 
   /** Grows while a sum that the close waits for has taken longer than any earlier try. */
-  long headway() {
+  @Override
+  public long headway() {
     return longestNanos;
   }
 
   /** A window that is before the snapshot of the sum under way, if there is one. */
-  long readsFrom() {
+  @Override
+  public long readsFrom() {
     return unwanted == null ? Long.MAX_VALUE : verifiedWhenAsked;
   }
 
   /** Gives up the sum that is under way. */
-  void stop() {
+  @Override
+  public void stop() {
     if (unwanted != null) {
       unwanted.complete(null);
     }
