@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.ledgerwatch</groupId>
   <artifactId>ledgerwatch-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>Ledgerwatch</name>
   <description>Tells whether a replicated database loses, duplicates or corrupts money, and names the commit.</description>
