@@ -202,6 +202,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 - [What a run owes](what-a-run-owes.md)
 - [A history made of ordinary rows](history-from-rows.md)
 - [Built-in faults on a team's hosts](built-in-faults.md)
+- [The changes of each release in detail](changes-in-detail.md)
 
 ## Bugs
 
