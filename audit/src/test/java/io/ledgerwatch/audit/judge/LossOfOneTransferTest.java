@@ -67,8 +67,34 @@ class LossOfOneTransferTest {
     assertThat(open.copies()).isEmpty();
     assertThat(open.sides()).containsExactly(List.of("a"), List.of("c"));
     assertThat(open.firstBadCommit()).isEqualTo(181);
-    assertThat(open.summary()).startsWith("On one of two sides,");
+    assertThat(open.summary()).startsWith("On one of two sides,").contains(": a lost it,");
     assertThat(ALL).as("no version of these counts as verified").allMatch(open::mayBeOn);
+  }
+
+  @Test
+  void thereAreNoSidesWhileNoOtherCopyHasBeenRead() {
+    Exhibit loss =
+        new LossExhibit(
+            new LossExhibit.Fork(new Heartbeat(2, 2, 0), Heartbeat.NONE),
+            TOLD,
+            181,
+            150,
+            190,
+            new Finding.Lost(1, 5, true),
+            List.of(new Exhibit.Slot("c", false, "0 3 4 5").perhapsTakenAlone()));
+
+    Finding found = findings(loss).get(0);
+    assertThat(found.sides()).isEmpty();
+    assertThat(found.summary()).contains(": the others lost it,");
+  }
+
+  @Test
+  void theMemberThatMayHaveTakenItAloneIsOnOneSideOnly() {
+    Exhibit loss = lossBeside(new Exhibit.Slot("c", false, "0 3 4 5").perhapsTakenAlone());
+    Filing filing = new Filing(loss, Check.LEDGER, Instant.EPOCH, Instant.EPOCH, List.of());
+
+    assertThat(LossRule.sides(Event.of(JUDGE, List.of(filing)).get(0), List.of("a", "c")))
+        .containsExactly(List.of("a"), List.of("c"));
   }
 
   private static Exhibit onlyOn(String copy, Outcome outcome) {

@@ -13,10 +13,14 @@ import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.PathsExhibit;
 import io.ledgerwatch.audit.exhibit.StatementExhibit;
 import io.ledgerwatch.audit.exhibit.SumExhibit;
+import io.ledgerwatch.audit.exhibit.TableExhibit;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +99,36 @@ class StatementRuleTest {
     assertThat(counts.summary())
         .contains("(7), and then (6).")
         .endsWith("the other from: ask (6)?");
+  }
+
+  /** The digests of the members a, b and so on, which are the same in each round. */
+  private static Exhibit table(int rounds, String... digests) {
+    Map<String, String> round = new TreeMap<>();
+    for (int i = 0; i < digests.length; i++) {
+      round.put(Court.COPIES.get(i), digests[i]);
+    }
+    return new TableExhibit("bank.entry", Collections.nCopies(rounds, round), 50);
+  }
+
+  @Test
+  void aTableThatAgreesOrWasNotSeenAtRestIsNoFinding() throws Exception {
+    assertThat(findings(table(TableExhibit.ROUNDS, "x", "x", "x"))).isEmpty();
+    assertThat(findings(table(TableExhibit.ROUNDS - 1, "x", "y", "x"))).isEmpty();
+  }
+
+  @Test
+  void aTableThatDiffersBlamesTheMembersOutsideTheMajority() throws Exception {
+    Finding found = findings(table(TableExhibit.ROUNDS, "x", "y", "x")).get(0);
+
+    assertThat(found.id()).isEqualTo("differing-table-bank-entry");
+    assertThat(found.copies()).containsExactly("b");
+    assertThat(found.summary()).endsWith("x on a and c; y on b.");
+  }
+
+  @Test
+  void aTableOnWhichNoMajorityAgreesBlamesEveryMember() throws Exception {
+    assertThat(findings(table(TableExhibit.ROUNDS, "x", "y")).get(0).copies())
+        .containsExactly("a", "b");
   }
 
   @Test

@@ -222,6 +222,8 @@ class StepRuleTest {
             beside(Grain.READS, row(2, "100", "98"), RECEIPT, DEBIT, row(2, "1100", "105"));
 
     assertThat(ruling(healed.followingAGap())).isEqualTo("DAMAGED_ROW [b] UNPROVEN - (0,50]");
+    assertThat(only(healed.followingAGap()).remark()).contains("went unread");
+    assertThat(only(healed).remark()).doesNotContain("went unread");
   }
 
   @Test

@@ -182,6 +182,13 @@ class BookkeepingTest {
   }
 
   @Test
+  void aFenceThatWasFoundIsNotReadAgainWhileItIsListed() {
+    latest = Receipt.fence(3, null).text();
+    poll(3, () -> bookkeeping.seekFences(Map.of(Streams.id(0, 1), Set.of(3L)), 4));
+    assertThat(reads).isEqualTo(1);
+  }
+
+  @Test
   void aFenceIsFoundOnlyInItsOwnTurn() {
     long stream = Streams.id(0, 1);
     Runnable seek = () -> bookkeeping.seekFences(Map.of(stream, Set.of(3L)), 5);

@@ -136,6 +136,19 @@ class ClosingTest {
   }
 
   @Test
+  void onlyAHeartbeatThatWasSentAfterTheLogClosedFollowsAllTransfers() {
+    findALoss(true);
+    Heartbeats.Acknowledged early = new Heartbeats.Acknowledged(Heartbeat.NONE.next(0, 0), 1);
+    closing.mark(audit, early, closing.wantedLastHeartbeat());
+    assertThat(snapshots).hasSize(1);
+    assertThat(closing.lastAfterAllTransfers()).isZero();
+
+    close.run(1);
+    acknowledge(closing.wantedLastHeartbeat());
+    assertThat(closing.lastAfterAllTransfers()).isEqualTo(snapshots.get(1).ordinal());
+  }
+
+  @Test
   void theLastHeartbeatComesAfterAFaultThatIsSlowToStrike() {
     acknowledge(closing.wantedLastHeartbeat());
     close.run(1);
