@@ -32,6 +32,7 @@ class StoredRunIT {
     unpack("0.2.0-later", Files.createDirectory(dir.resolve("0.2.0-later")));
     unpack("0.3.0", Files.createDirectory(dir.resolve("0.3.0")));
     unpack("0.4.0", Files.createDirectory(dir.resolve("0.4.0")));
+    unpack("0.5.0", Files.createDirectory(dir.resolve("0.5.0")));
   }
 
   private static void unpack(String release, Path into) throws IOException {
@@ -64,7 +65,11 @@ class StoredRunIT {
     "0.4.0, status passed, 0, passed.txt",
     "0.4.0, status failed, 0, failed.txt",
     "0.4.0, history failed, 0, history.txt",
-    "0.4.0, replay failed/evidence/violation-1.zip, 1, replay.txt"
+    "0.4.0, replay failed/evidence/violation-1.zip, 1, replay.txt",
+    "0.5.0, status passed, 0, passed.txt",
+    "0.5.0, status failed, 0, failed.txt",
+    "0.5.0, history failed, 0, history.txt",
+    "0.5.0, replay failed/evidence/violation-1.zip, 1, replay.txt"
   })
   void printsAllThatTheOldReleasePrinted(String folder, String command, int status, String printed)
       throws Exception {
@@ -86,7 +91,9 @@ class StoredRunIT {
     "0.3.0, passed, 0",
     "0.3.0, failed, 1",
     "0.4.0, passed, 0",
-    "0.4.0, failed, 1"
+    "0.4.0, failed, 1",
+    "0.5.0, passed, 0",
+    "0.5.0, failed, 1"
   })
   void collectsTheSameVerdictFromTheNodesOwnFiles(String release, String run, int status)
       throws Exception {
