@@ -241,7 +241,8 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     parser.add_argument(
         "--releases",
         type=Path,
-        default=Path.home() / ".cache/ledgerwatch/releases",
+        # Not in a home folder, since root starts PostgreSQL as another user.
+        default=Path("/var/tmp/ledgerwatch-releases"),
         help="has a folder such as mysql-8.4.2 for each, or gets it from conda-forge",
     )
     parser.add_argument("--program", default="./ledgerwatch")

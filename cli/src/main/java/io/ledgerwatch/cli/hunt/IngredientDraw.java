@@ -45,7 +45,7 @@ final class IngredientDraw {
   /** One seed in this many has no further table, and leaves the machine to the bank. */
   private static final int WITHOUT_TABLES = 8;
 
-  /** Each further table brings several sessions, so more would starve each other. */
+  /** Each further table brings several sessions, so more would starve each other. A store with few tables gets up to a third of them, or two. */
   private static final int MOST_TABLES = 4;
 
   private static final int MOST_JOBS = 3;
@@ -129,7 +129,8 @@ final class IngredientDraw {
         .distinct()
         .forEach(group -> hand.add(1, one -> one.group().equals(group)));
     if (random.nextInt(WITHOUT_TABLES) > 0) {
-      hand.add(1 + random.nextInt(MOST_TABLES), is(Kind.TABLE));
+      long third = (drawable.stream().filter(is(Kind.TABLE)).count() + 2) / 3;
+      hand.add(1 + random.nextInt((int) Math.min(MOST_TABLES, Math.max(2, third))), is(Kind.TABLE));
     }
     boolean spelled =
         random.nextInt(UNSPELLED) > 0

@@ -41,6 +41,9 @@ final class IngredientRunner implements AutoCloseable {
   /** From so long before a fault is due until twice so long after, upkeep jobs take no rest. */
   static final Duration WARNING = Duration.ofMillis(100);
 
+  /** A sound spelling or statement can fail once, as when a router first meets a new shard key. */
+  private static final int REHEARSALS = 4;
+
   private static final long LOOK_MILLIS = 25;
 
   private final Plan plan;
@@ -82,7 +85,8 @@ final class IngredientRunner implements AutoCloseable {
       for (Ingredient one : store.settings().ingredients()) {
         try {
           if (one.kind() == kind && !one.routine() && !one.onFollower()) {
-            opened.apply(one);
+            boolean rolledBack = kind == Ingredient.Kind.SPELLING || kind == Ingredient.Kind.STATEMENT;
+ apply(opened, one, rolledBack ? REHEARSALS : 1);
           }
         } catch (StoreException e) {
           throw new UsageException(
@@ -128,6 +132,17 @@ final class IngredientRunner implements AutoCloseable {
     loading = false;
     jobs.shutdownNow();
     sessions.forEach(IngredientSupport.Session::close);
+  }
+
+  private static void apply(IngredientSupport.Session on, Ingredient one, int tries) {
+    try {
+      on.apply(one);
+    } catch (StoreException e) {
+      if (tries == 1) {
+        throw e;
+      }
+      apply(on, one, tries - 1);
+    }
   }
 
   private IngredientSupport.Session open(RunStore store, StoreSettings settings) {

@@ -111,6 +111,21 @@ class IngredientsIT {
   }
 
   @Test
+  void aSpellingThatFailsOnlyItsFirstTryDoesNotRefuseTheRun() throws Exception {
+    String late =
+        """
+        ingredients={use=['late'], define.late={kind='spelling', prepare=['CREATE SEQUENCE {schema}.tries'], \
+        sql=["SELECT 1 / (nextval('{schema}.tries') - 1)", \
+        'UPDATE {account} SET balance = balance + {change} WHERE id = {id}']}}""";
+    try (Run run = Run.openEnded(dir, "postgresql.toml", late)) {
+      run.awaitLoad();
+
+      assertThat(run.finishAfter(100).expectPass().at("/coverage/ingredients/0/worked").asLong())
+          .isPositive();
+    }
+  }
+
+  @Test
   void aSpellingNeverOverdrawsAndAJobThatAlwaysFailsIsNoCoverage() throws Exception {
     String use =
         "ingredients={use=['upsert', 'broken', 'quick'],"
