@@ -6,7 +6,10 @@ import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Units;
 import io.ledgerwatch.cli.plan.UsageException;
 import java.lang.management.ManagementFactory;
+import java.math.BigInteger;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +22,8 @@ public final class Jobs {
 
   private static final long BYTES_A_RUN = 3 * Units.GB;
   private static final long SMALL_RATE = 5000;
+  private static final Pattern ALLOWED_CORES = Pattern.compile("Cpus_allowed:\\s*([0-9a-f,]+)");
+  private static final Pattern TICKS_OF_A_CORE = Pattern.compile("cpu(\\d+) (\\d+(?: \\d+){7})");
 
   @Option(
       names = "--jobs",
@@ -70,19 +75,29 @@ public final class Jobs {
         / BYTES_A_RUN;
   }
 
-  /**
-   * Counts all work on this machine, also that of others and the waits for a disk, against the
-   * cores that this process may use. So a campaign on a share of a busy host adds no runs.
-   */
   private static double busySeconds() {
-    // user, nice, system, idle, iowait, irq, softirq, steal; in hundredths of a second
-    long[] ticks =
-        RunFolder.read(Path.of("/proc/stat")).stream()
-            .flatMap(stat -> Stream.of(stat.split("\\s+", 10)).skip(1).limit(8))
-            .mapToLong(Long::parseLong)
-            .toArray();
-    return ticks.length == 0
-        ? Double.NaN
-        : (LongStream.of(ticks).sum() - ticks[3]) / 100.0 / cores();
+    String stat = RunFolder.read(Path.of("/proc/stat")).orElse("");
+    return busySeconds(stat, RunFolder.read(Path.of("/proc/self/status")).orElse("")) / cores();
+  }
+
+  /**
+   * Counts all work on the cores that this process may run on, also that of others and the waits
+   * for a disk. It is not a number if the kernel's files do not say.
+   */
+  static double busySeconds(String stat, String status) {
+    Matcher allowed = ALLOWED_CORES.matcher(status);
+    if (!allowed.find()) {
+      return Double.NaN;
+    }
+    BigInteger mask = new BigInteger(allowed.group(1).replace(",", ""), 16);
+    return TICKS_OF_A_CORE
+        .matcher(stat)
+        .results()
+        .filter(core -> mask.testBit(Integer.parseInt(core.group(1))))
+        // user, nice, system, idle, iowait, irq, softirq, steal; in hundredths of a second
+        .map(core -> Stream.of(core.group(2).split(" ")).mapToLong(Long::parseLong).toArray())
+        .mapToDouble(ticks -> (LongStream.of(ticks).sum() - ticks[3]) / 100.0)
+        .reduce(Double::sum)
+        .orElse(Double.NaN);
   }
 }
