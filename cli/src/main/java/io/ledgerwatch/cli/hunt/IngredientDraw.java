@@ -45,7 +45,10 @@ final class IngredientDraw {
   /** One seed in this many has no further table, and leaves the machine to the bank. */
   private static final int WITHOUT_TABLES = 8;
 
-  /** Each further table brings several sessions, so more would starve each other. A store with few tables gets up to a third of them, or two. */
+  /**
+   * Each further table brings several sessions, so more would starve each other. A store with few
+   * tables gets up to a third of them, or two.
+   */
   private static final int MOST_TABLES = 4;
 
   private static final int MOST_JOBS = 3;

@@ -85,8 +85,9 @@ final class IngredientRunner implements AutoCloseable {
       for (Ingredient one : store.settings().ingredients()) {
         try {
           if (one.kind() == kind && !one.routine() && !one.onFollower()) {
-            boolean rolledBack = kind == Ingredient.Kind.SPELLING || kind == Ingredient.Kind.STATEMENT;
- apply(opened, one, rolledBack ? REHEARSALS : 1);
+            boolean rolledBack =
+                kind == Ingredient.Kind.SPELLING || kind == Ingredient.Kind.STATEMENT;
+            apply(opened, one, rolledBack ? REHEARSALS : 1);
           }
         } catch (StoreException e) {
           throw new UsageException(
