@@ -38,7 +38,12 @@ The trial of the third option met these only in runs, and `doctor` passed the fi
 
 At first PostgreSQL used the general writer too, with about seven round trips for each transfer. It had no ingredients, pooler, setup or checks, and each would have been written twice. Now row triggers keep the journal under the usual adapter, which only lacks its slot. A commit's id is the highest of its rows', so no deferred trigger is needed. Nested triggers can list one row's changes out of order, so they are netted by which value is left more often than it is reached. MySQL keeps the general writer, since a trigger there needs more rights once the binlog is on.
 
-The rate has not been measured beside the WAL's, nor the tables' size in a long run.
+In one run of 20 minutes on each, the tables kept the size that their busiest moment had given them. That came in the eighth minute, when the machine was starved and the audit fell behind.
+
+| kilobytes of the journal, and of the cuts | minute 5 | minute 10 | the end | transfers |
+|---|---|---|---|---|
+| PostgreSQL 12.3 | 768, 464 | 1,792, 1,536 | 1,840, 1,168 | 446,560 |
+| MySQL 8.0.29 | 176, 288 | 272, 9,216 | 272, 9,216 | 142,500 |
 
 ## A worker node that ran out of memory
 
@@ -61,4 +66,4 @@ It showed as damage to two accounts whose balances were right. A chain of counte
 
 Listing each gateway as a copy gave a pass "on three replicas" for a store that had one. So all gateways are one copy, and new connections take turns among them. A database with no sequence takes its ids from the monotonic clock of the one machine that writes. Clocks of several machines could put a hot row's commits in the wrong order.
 
-An example for Apache Ignite 3 does not work yet: its run stalled after one node was killed, and the cause is not known. It is kept as [a patch](ignite-example.patch).
+The first example for Apache Ignite 3 stalled after a kill. Its thin driver let a dead connection roll back, so the adapter kept that connection and stayed with the dead gateway. Asking the client whether it had a connection did not mend that, because it gave none even after the node was back. Now a connection fails to roll back once it has met a network error. The trimming of cuts also took a table lock, which a heartbeat nearly always held, so the driver deletes them one by one. After one kill, snapshots still timed out for a minute. We suppose that they waited for the dead node's open transactions.
