@@ -39,7 +39,6 @@ public final class DialectFile {
           "text_type",
           "long_text_type",
           "journal_id",
-          "begin_snapshot",
           "lock_account",
           "limit",
           "missing_table");

@@ -33,7 +33,7 @@ record DialectTrial(JdbcServer writer, JournalTables tables, Journal runs) {
       String create = tables.create(table).strip();
       if (tries(
           faults,
-          create + " failed",
+          "%s, which comes from %s, failed".formatted(create, JournalTables.keysOf(table)),
           () -> writer.write(JdbcServer.SLOW, connection -> Sql.execute(connection, create)))) {
         made.add(table);
       }
@@ -44,7 +44,10 @@ record DialectTrial(JdbcServer writer, JournalTables tables, Journal runs) {
     }
     if (made.containsAll(List.of("marker", JournalTables.JOURNAL))
         && tries(faults, "a trial insert into " + journal() + " failed", this::requireRisingIds)) {
-      tries(faults, "the dialect's key begin_snapshot failed", this::requireStillSnapshot);
+      tries(
+          faults,
+          "the dialect's key begin_snapshot, which may be left empty to ask the driver for repeatable read, failed",
+          this::requireStillSnapshot);
       tries(
           faults,
           "a read of " + journal() + " beside an open transaction failed",

@@ -133,6 +133,18 @@ public final class JournalTables implements Dialect {
         .formatted(name(table), columns, dialect.text("primary_key"), spelled("table_options"));
   }
 
+  /** For the refusal of {@link #create}'s statement: the keys that may be at fault. */
+  static String keysOf(String table) {
+    String types =
+        switch (table) {
+          case "account" -> "number_type";
+          case JOURNAL -> "journal_id, long_text_type";
+          case CUT -> "number_type, long_text_type";
+          default -> "number_type, text_type";
+        };
+    return "the dialect's keys " + types + ", primary_key and table_options";
+  }
+
   /** A value as a statement's parameter. */
   static Object parameter(SqlTable table, byte[] value) {
     String text = new String(value, UTF_8);
@@ -173,7 +185,11 @@ public final class JournalTables implements Dialect {
   public void beginSnapshot(Connection connection) throws SQLException {
     connection.setAutoCommit(false);
     connection.rollback(); // An earlier question may have begun a transaction.
-    for (String statement : statements("begin_snapshot")) {
+    List<String> statements = statements("begin_snapshot");
+    if (statements.isEmpty()) {
+      connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    }
+    for (String statement : statements) {
       Sql.execute(connection, statement);
     }
     // Most databases take the snapshot at the first read of a table.

@@ -104,7 +104,8 @@ final class TableClaim {
       }
     } catch (StoreException e) {
       throw new IllegalArgumentException(
-          "cannot make the table %s: %s%s".formatted(owner, e.getMessage(), schemaFailure), e);
+          "cannot make the table %s, which comes from %s: %s%s"
+              .formatted(owner, JournalTables.keysOf(JournalTables.OWNER), e.getMessage(), schemaFailure), e);
     }
   }
 

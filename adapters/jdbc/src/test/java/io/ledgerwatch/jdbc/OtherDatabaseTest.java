@@ -31,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The adapter on HSQLDB, which runs in memory here and has no bundled dialect. */
 class OtherDatabaseTest {
@@ -117,6 +119,23 @@ class OtherDatabaseTest {
             "key limit",
             "begin_snapshot");
     assertThat(schema()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"number_type", "text_type", "long_text_type", "journal_id", "primary_key", "table_options"})
+  void theRefusalOfATableNamesTheKeyThatSpoiltIt(String key) throws IOException {
+    StoreSettings settings = settings(key + " = NO SUCH THING");
+    assertThatThrownBy(() -> adapter.claim(settings, NEEDS)).hasMessageContaining(" " + key);
+  }
+
+  @Test
+  void aDialectWithNoStatementForASnapshotAsksTheDriverAndIsStillTried() throws IOException {
+    StoreSettings still = settings("begin_snapshot =");
+    adapter.claim(still, NEEDS);
+    adapter.remove(still);
+
+    StoreSettings moving = h2("begin_snapshot =\nmissing_table = 42S02, 42S04");
+    assertThatThrownBy(() -> adapter.claim(moving, NEEDS)).hasMessageContaining("begin_snapshot must");
   }
 
   @Test
