@@ -87,6 +87,12 @@ final class FaultDraw {
             move.steps().stream()
                 .map(Step::action)
                 .anyMatch(action -> Moves.ON_REQUEST.contains(action) && !also.contains(action)));
+    Map<String, String> commands = base.store().commands();
+    if (!base.store().throwaway() && commands.containsKey(Action.FAILOVER.verb())
+        && !commands.containsKey(Action.KILL.verb())
+        && !base.store().isBuiltIn(Action.KILL.verb())) {
+      wanted.add(Moves.FAILOVER);
+    }
     if (ExternalStore.isSharded(base)) {
       wanted.addAll(Moves.ON_SHARDS);
       wanted.addAll(Moves.OF_CHUNKS);
@@ -113,7 +119,8 @@ final class FaultDraw {
       }
     }
     if (moves.isEmpty()) {
-      throw new UsageException("no fault can be drawn for this plan. " + leftOut.get(1));
+      throw new UsageException(
+          "no fault can be drawn for this plan. %s. On a managed service, store.commands.failover is enough".formatted(leftOut.get(1)));
     }
   }
 

@@ -126,6 +126,9 @@ final class Moves {
           move("a member's file is damaged", 3, new Step(0, "corrupt", MEMBERS, 1000, ONE)),
           move("the leader's clock jumps", 3, new Step(0, "clock", LEADER, 4000)));
 
+  /** For a cluster that can be failed over but not killed, as on a managed service. */
+  static final Move FAILOVER = move("the leader fails over", 2, new Step(0, "failover", LEADER, 0));
+
   /** A sharded store gets these too. There, the leader and the standbys are those of one shard. */
   static final List<Move> ON_SHARDS =
       List.of(

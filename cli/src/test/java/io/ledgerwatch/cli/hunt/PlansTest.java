@@ -124,6 +124,21 @@ class PlansTest {
   }
 
   @Test
+  void aServiceThatCanOnlyBeFailedOverGetsFailovers() {
+    PlanFile service =
+        PlanFile.of("plan", "store = { kind = 'postgresql', endpoints = ['a:1'] }");
+    assertThatThrownBy(() -> new FaultDraw(service.plan(), Set.of()))
+        .hasMessageContaining("store.commands.failover");
+
+    FaultDraw draw = new FaultDraw(service.set("store.commands.failover='true'").plan(), Set.of());
+
+    assertThat(draw.plan(1, Optional.of(Electing.NEVER)).faults())
+        .isNotEmpty()
+        .allMatch(fault -> fault.effect().action() == Action.FAILOVER)
+        .allMatch(fault -> fault.after() == Plan.After.READY);
+  }
+
+  @Test
   void thePlansOwnLengthsAndActionsAreDrawn() {
     PlanFile file = PlanFile.quick().set("duration=1h").set("store.commands.reinit='true'");
     Plan base =
