@@ -1,6 +1,6 @@
 #!/bin/sh
 # Fetches Apache Ignite 3 with Maven, starts three nodes on loopback, and runs plan.toml on them.
-# It takes about 5 GB of memory, and ports from 27401 to 27433. Arguments go to `ledgerwatch run`.
+# Each may take 2 GB of heap, and they use ports from 27401 to 27433. Arguments go to `ledgerwatch run`.
 set -eu
 EXAMPLE=$(cd "$(dirname "$0")" && pwd)
 WORK=$(mktemp -d)

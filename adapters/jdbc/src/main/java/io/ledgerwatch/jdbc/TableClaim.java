@@ -105,7 +105,9 @@ final class TableClaim {
     } catch (StoreException e) {
       throw new IllegalArgumentException(
           "cannot make the table %s, which comes from %s: %s%s"
-              .formatted(owner, JournalTables.keysOf(JournalTables.OWNER), e.getMessage(), schemaFailure), e);
+              .formatted(
+                  owner, JournalTables.keysOf(JournalTables.OWNER), e.getMessage(), schemaFailure),
+          e);
     }
   }
 

@@ -122,7 +122,15 @@ class OtherDatabaseTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"number_type", "text_type", "long_text_type", "journal_id", "primary_key", "table_options"})
+  @ValueSource(
+      strings = {
+        "number_type",
+        "text_type",
+        "long_text_type",
+        "journal_id",
+        "primary_key",
+        "table_options"
+      })
   void theRefusalOfATableNamesTheKeyThatSpoiltIt(String key) throws IOException {
     StoreSettings settings = settings(key + " = NO SUCH THING");
     assertThatThrownBy(() -> adapter.claim(settings, NEEDS)).hasMessageContaining(" " + key);
@@ -135,7 +143,8 @@ class OtherDatabaseTest {
     adapter.remove(still);
 
     StoreSettings moving = h2("begin_snapshot =\nmissing_table = 42S02, 42S04");
-    assertThatThrownBy(() -> adapter.claim(moving, NEEDS)).hasMessageContaining("begin_snapshot must");
+    assertThatThrownBy(() -> adapter.claim(moving, NEEDS))
+        .hasMessageContaining("begin_snapshot must");
   }
 
   @Test

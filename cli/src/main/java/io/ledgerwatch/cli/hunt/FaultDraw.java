@@ -88,7 +88,8 @@ final class FaultDraw {
                 .map(Step::action)
                 .anyMatch(action -> Moves.ON_REQUEST.contains(action) && !also.contains(action)));
     Map<String, String> commands = base.store().commands();
-    if (!base.store().throwaway() && commands.containsKey(Action.FAILOVER.verb())
+    if (!base.store().throwaway()
+        && commands.containsKey(Action.FAILOVER.verb())
         && !commands.containsKey(Action.KILL.verb())
         && !base.store().isBuiltIn(Action.KILL.verb())) {
       wanted.add(Moves.FAILOVER);
@@ -120,7 +121,8 @@ final class FaultDraw {
     }
     if (moves.isEmpty()) {
       throw new UsageException(
-          "no fault can be drawn for this plan. %s. On a managed service, store.commands.failover is enough".formatted(leftOut.get(1)));
+          "no fault can be drawn for this plan. %s. On a managed service, store.commands.failover is enough"
+              .formatted(leftOut.get(1)));
     }
   }
 

@@ -125,8 +125,7 @@ class PlansTest {
 
   @Test
   void aServiceThatCanOnlyBeFailedOverGetsFailovers() {
-    PlanFile service =
-        PlanFile.of("plan", "store = { kind = 'postgresql', endpoints = ['a:1'] }");
+    PlanFile service = PlanFile.of("plan", "store = { kind = 'postgresql', endpoints = ['a:1'] }");
     assertThatThrownBy(() -> new FaultDraw(service.plan(), Set.of()))
         .hasMessageContaining("store.commands.failover");
 
