@@ -68,7 +68,7 @@
     <p class="lead"><a href="${first.name()}/report.html">${first.name()}</a>: ${telling.opening()}</p>
       @template.facts(telling = telling, folder = first.name() + "/")
     @endif
-    <p class="aside">First found after ${Words.span(first.atMillis())}. To cut it down, in this folder:</p>
+    <p class="aside">@if(first.atMillis() > 0)First found after ${Words.span(first.atMillis())}. @endif To cut it down, in this folder:</p>
     <pre>ledgerwatch shrink ${first.name()} --out ${first.name()}-small</pre>
     @for(var group : page.byIngredient(failure.getValue()).entrySet())
 <p>

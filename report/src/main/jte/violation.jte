@@ -110,12 +110,14 @@
   <p class="aside">In the store, but only while the run lasts. If it cannot read the past, leave the version out:</p>
   <pre>ledgerwatch balances . --copy ${Words.argument(violation.copies().get(0))} --version ${telling.readAt()}</pre>
   @endif
+  @if(!violation.steps().isEmpty())
   <h3>How it was found</h3>
   <ol>
     @for(var step : violation.steps())
     <li>${step}</li>
     @endfor
   </ol>
+  @endif
   <h3>What went on</h3>
   @template.timeline(telling = telling)
 </section>

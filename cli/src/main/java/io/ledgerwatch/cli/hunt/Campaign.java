@@ -202,6 +202,9 @@ public final class Campaign {
           record(failure, false, out);
         }
         show(out, Charter.Stage.UNFINISHED);
+        System.err.println(
+            "stopped: %s. The same command with --resume goes on."
+                .formatted(progress().headline()));
       } catch (IOException e) {
         System.err.println("The results cannot be written: " + e.getMessage());
       }

@@ -168,7 +168,8 @@ public final class CampaignParts {
   private List<String> lacks(Set<Long> done) {
     List<String> lacks = new ArrayList<>();
     for (int part : parts().toList()) {
-      String name = "Part %d/%d".formatted(part, first.seeds().partCount());
+      int count = first.seeds().partCount();
+      String name = count == 1 ? "The campaign" : "Part %d/%d".formatted(part, count);
       Charter.Stage stage = stageOf(part).orElse(null);
       long without =
           first.seeds().inParts(List.of(part)).stream()

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings the values that the members gave for each setting that bears on safety
  * @param lost null unless the store lost acknowledged transfers
  * @param elections the changes of the store's leader that no failover ordered
- * @param atMillis when it ended, from the start of the campaign
+ * @param atMillis when it ended, from the start of the campaign; 0 if that is not known
  */
 public record RunResult(
     String name,

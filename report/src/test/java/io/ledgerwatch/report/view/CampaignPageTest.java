@@ -30,6 +30,12 @@ class CampaignPageTest {
   }
 
   @Test
+  void aFailureWhoseTimeIsNotKnownIsGivenNone() {
+    assertThat(Jsoup.parse(underWay().html()).text()).contains("First found after 1.0 s. To cut");
+    assertThat(Jsoup.parse(failedAfter(0).html()).text()).doesNotContain("First found");
+  }
+
+  @Test
   void whatChangedSinceTheLastNightComesWithThePlansKeysAndTheStoresOwnSettings() {
     assertThat(underWay().changes())
         .containsExactly(
@@ -53,6 +59,10 @@ class CampaignPageTest {
   }
 
   static CampaignPage underWay() {
+    return failedAfter(1000);
+  }
+
+  private static CampaignPage failedAfter(long millis) {
     FakeRun run = on("<off>");
     run.reporter.warn("commits wait for no standby");
     run.reporter.fault(new AppliedFault(1, "kill", List.of("member-1"), 5000, 15_000L, ""));
@@ -61,7 +71,7 @@ class CampaignPageTest {
     Report failed = run.second(1000).reporter.finish(List.of());
     return new CampaignPage(
         "postgresql",
-        List.of(RunResult.of("seed-1", 1, failed, true, 1000)),
+        List.of(RunResult.of("seed-1", 1, failed, true, millis)),
         CampaignChanges.since(
             List.of(RunResult.of("seed-1", 1, on("on").pass(), true, 1000)),
             ReportJson.MAPPER.readTree("{\"seed\": 1, \"load\": {\"rate\": 100, \"workers\": 4}}"),
