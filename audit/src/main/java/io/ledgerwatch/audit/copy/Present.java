@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,6 +117,13 @@ public record Present(
                 change.key(), Receipt.reached(Text.receipt(change.key(), change.before()))));
     reached.forEach(then::putIfAbsent);
     return new Present(heartbeat, position, then, accounts);
+  }
+
+  /** The same, less the slots with these keys. */
+  public Present without(LongPredicate slots) {
+    Map<Long, Long> others = new HashMap<>(reached);
+    others.keySet().removeIf(slots::test);
+    return new Present(heartbeat, position, others, accounts);
   }
 
   /** Whether some slot of another snapshot has got further. */

@@ -22,6 +22,7 @@ import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.check.Windows;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.harness.facts.RunEpochs;
 import io.ledgerwatch.harness.reads.Suspicions;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -319,7 +320,12 @@ final class CopyStateExaminer {
                                 slots
                                     .map(then -> one.withKeptBy(now.get(), then.rows()))
                                     .orElse(one))
-                        .map(one -> new CopyStateSearch(source.bank(), one, now.get())));
+                        .map(one -> new CopyStateSearch(source.bank(), one, ofThisRun(now.get()))));
+  }
+
+  /** A follower may have receipts from earlier runs, which this run's log rightly lacks. */
+  private Present ofThisRun(Present now) {
+    return isMember() ? now : now.without(keeper.facts().part(RunEpochs.NONE)::mayBeLeftOver);
   }
 
   /**

@@ -8,6 +8,8 @@ import io.ledgerwatch.api.Mishaps;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.kit.KnownSecrets;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.World;
@@ -20,12 +22,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A follower with no history and no old reads, like MariaDB's, lacks a row and says that it has
+ * A follower with no history and no old reads, like MariaDB's, has a wrong row and says that it has
  * halted.
  */
 class HaltedFollowerSimulationTest {
@@ -48,12 +51,39 @@ class HaltedFollowerSimulationTest {
     play(false);
   }
 
+  @Test
+  void aWrongBalanceIsFoundBesideAReceiptThatAnEarlierRunLeft() {
+    Schedules.requireStillHold(
+        Schedules.withModes(
+            seed ->
+                new Halt(seed, true) {
+                  @Override
+                  public void plan() {
+                    long stream = Streams.id(0, 1);
+                    cluster
+                        .copy(FOLLOWER)
+                        .keepFromBefore(
+                            Streams.slotKey(stream, 0, spec.slots()),
+                            new Workload(spec.bank()).draw(stream, 0).text());
+                    super.plan();
+                  }
+
+                  @Override
+                  String damaged(String balance) {
+                    return "" + (Long.parseLong(balance) + 1);
+                  }
+                },
+            Mode.DOWNSTREAM,
+            Mode.NO_OLD_READS),
+        1);
+  }
+
   private static void play(boolean atomic) {
     Schedules.requireStillHold(
         Schedules.withModes(seed -> new Halt(seed, atomic), Mode.DOWNSTREAM, Mode.NO_OLD_READS), 1);
   }
 
-  private static final class Halt extends RunSchedule {
+  private static class Halt extends RunSchedule {
     private final boolean atomic;
     private final Outcast outcast = new Outcast(cluster, FOLLOWER);
 
@@ -93,10 +123,14 @@ class HaltedFollowerSimulationTest {
             world.after(
                 3000 * World.MILLISECOND,
                 () -> {
-                  cluster.copy(FOLLOWER).rot(0, null);
+                  cluster.copy(FOLLOWER).rot(0, damaged(cluster.copy(FOLLOWER).value(0)));
                   outcast.halt();
                 });
           });
+    }
+
+    @Nullable String damaged(String balance) {
+      return null;
     }
 
     @Override
@@ -104,7 +138,7 @@ class HaltedFollowerSimulationTest {
       boolean blamed =
           report.findings().size() == 1
               && report.findings().get(0).copies().equals(List.of(FOLLOWER));
-      require(blamed, Invariant.RIGHT_FINDING, "the follower lacks a row", report);
+      require(blamed, Invariant.RIGHT_FINDING, "the follower has a wrong row", report);
       assertThat(report.findings().toString()).contains("denied [hidden]").doesNotContain(PASSWORD);
     }
   }
