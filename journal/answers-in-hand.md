@@ -67,3 +67,9 @@ The first guess was that suspicions reach the lead auditor late. They do not, be
 Clearing had also hidden a wrong assumption. The search began one heartbeat before the one that was shown before the transfer, but a failover and a new lead auditor can take back several. Every second try now reads all the history that is kept.
 
 A sample is still only a sample. One whose node dies or stands still before it is saved, which takes about a second, counts as not taken.
+
+## A first member with no history
+
+One more doubt was cleared unread: that of a copy which lists no commits. It takes an adapter whose first member has no history while another copy has one, which no bundled store does. A simulated store of that kind gave workers made-up balances for four seconds, and passed on both of two seeds. The other members' history can now clear such a read. Otherwise it stays open, and the run is `unsettled-read` (`MadeUpReadsSimulationTest`).
+
+If no member has history, nothing could ever clear a sample, so none is taken. That was so before, but the report did not say it. It now does, under `not_checked`.

@@ -32,6 +32,12 @@ public final class BlindSpots {
             + " commits in each window just before and at their position."
             + " A wrong row that healed within one window can have been missed, so a bad commit is"
             + " not proven to be the first.");
+    if (Copies.names(store, kind -> !kind.downstream() && kind.history() != History.NONE)
+        .isEmpty()) {
+      notes.add(
+          "No member lists its changes, so a balance that workers were given could be checked only"
+              + " if the store said from which copy and position it came.");
+    }
     note.accept(
         kind -> kind.atomic() && kind.history() == History.SHARED,
         "one log gives the history, and only snapshots tell the copies apart. A wrong row that"

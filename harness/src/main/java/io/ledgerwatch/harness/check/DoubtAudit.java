@@ -260,7 +260,8 @@ final class DoubtAudit {
 
   /**
    * Asks the doubted copy's history first. While that settles nothing, the other members are asked
-   * in turn, since they have the same commits. They can clear the read, and cannot convict it.
+   * in turn, since they have the same commits. They can clear the read, and cannot convict it. A
+   * copy that lists no commits is not asked, as net changes hide a balance that came and went.
    */
   private void ask(Case one, ToLongFunction<String> checked) {
     Layout layout = auditors.layout();
@@ -269,9 +270,7 @@ final class DoubtAudit {
             .distinct()
             .filter(copy -> layout.listsCommits(copy) && one.through() <= checked.applyAsLong(copy))
             .toList();
-    if (!witnesses.contains(one.copy())) {
-      // Net changes do not show a balance that came and went.
-      clear(one);
+    if (witnesses.isEmpty()) {
       return;
     }
     String witness = witnesses.get(one.tries % witnesses.size());

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.reads;
 
+import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Rows;
@@ -136,7 +137,7 @@ final class FreshBalances {
   private boolean canJudge(SuspicionBook.Moment before) {
     Store store = member.store();
     return members.stream().noneMatch(one -> before.tails().getOrDefault(one, "").isEmpty())
-        && store.history().isPresent();
+        && members.stream().anyMatch(one -> store.kind(one).history() != CopyKind.History.NONE);
   }
 
   private long[] heartbeatAndColdest(long[] keys) {

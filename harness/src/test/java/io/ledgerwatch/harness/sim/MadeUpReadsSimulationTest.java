@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.sim;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.ForwardingSnapshot;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.LatestRows;
@@ -72,6 +73,35 @@ class MadeUpReadsSimulationTest {
                 assertThat(report.ending().reasons())
                     .extracting(Reason::code)
                     .containsExactly(ReasonCode.UNSETTLED_READ);
+              }
+            });
+  }
+
+  @Test
+  void soDoesAFreshOneIfOnlyTheOtherMembersHaveHistory() {
+    Schedules.requireAllHold(
+        2,
+        seed ->
+            new WithoutTheFirstHistory(seed, MadeUpReadsSimulationTest::tooHigh) {
+              @Override
+              public void judge(RunState report) {
+                assertThat(report.findings()).isEmpty();
+                assertThat(report.ending().reasons())
+                    .extracting(Reason::code)
+                    .containsExactly(ReasonCode.UNSETTLED_READ);
+              }
+            });
+  }
+
+  @Test
+  void suchAStorePassesIfItsReadsAreRight() {
+    Schedules.requireAllHold(
+        4,
+        seed ->
+            new WithoutTheFirstHistory(seed, (key, value) -> value) {
+              @Override
+              public void judge(RunState report) {
+                requirePass(report);
               }
             });
   }
@@ -161,6 +191,25 @@ class MadeUpReadsSimulationTest {
 
   private static void play(Told where, Lie lie) {
     Schedules.requireAllHold(2, seed -> new Lying(seed, where, lie));
+  }
+
+  /** The first member, beside whose reads the workers' are sampled, lists no changes. */
+  private static class WithoutTheFirstHistory extends Lying {
+    WithoutTheFirstHistory(long seed, Lie lie) {
+      super(seed, Told.IN_FRESH_READS, lie);
+      modes.remove(Mode.NO_OLD_READS);
+    }
+
+    @Override
+    public Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public CopyKind kind(String copy) {
+          CopyKind kind = super.kind(copy);
+          return copy.equals(copies().get(0)) ? kind.with(CopyKind.History.NONE) : kind;
+        }
+      };
+    }
   }
 
   private static class Lying extends RunSchedule {
