@@ -69,8 +69,8 @@ class HaltedFollowerSimulationTest {
                   }
 
                   @Override
-                  String damaged(String balance) {
-                    return "" + (Long.parseLong(balance) + 1);
+                  String damaged() {
+                    return "" + (Long.parseLong(cluster.copy(FOLLOWER).value(0)) + 1);
                   }
                 },
             Mode.DOWNSTREAM,
@@ -123,13 +123,13 @@ class HaltedFollowerSimulationTest {
             world.after(
                 3000 * World.MILLISECOND,
                 () -> {
-                  cluster.copy(FOLLOWER).rot(0, damaged(cluster.copy(FOLLOWER).value(0)));
+                  cluster.copy(FOLLOWER).rot(0, damaged());
                   outcast.halt();
                 });
           });
     }
 
-    @Nullable String damaged(String balance) {
+    @Nullable String damaged() {
       return null;
     }
 
