@@ -40,16 +40,22 @@ public record LedgerCall(Function function, List<Long> accounts, List<Long> amou
     }
   }
 
-  /** One call of each function that a run needs, on the accounts 0 and 1, to try them with. */
+  /** A ledger is tried on the account 0 and on this one, which is the next of its currency. */
+  public static long trialAccount(StoreAdapter.Needs needs) {
+    return needs.currencies();
+  }
+
+  /** One call of each function that a run needs, to try them with. */
   public static List<LedgerCall> trials(StoreAdapter.Needs needs) {
+    long other = trialAccount(needs);
     List<LedgerCall> calls = new ArrayList<>();
     if (needs.legs() > 2) {
-      calls.add(new LedgerCall(Function.PAY, List.of(0L, 1L), List.of(-1L, 1L)));
+      calls.add(new LedgerCall(Function.PAY, List.of(0L, other), List.of(-1L, 1L)));
     }
     if (needs.holds()) {
-      calls.add(new LedgerCall(Function.PLACE_HOLD, List.of(1L, 0L, NO_ACCOUNT), List.of(1L)));
-      calls.add(new LedgerCall(Function.CAPTURE_HOLD, List.of(1L, 0L), List.of()));
-      calls.add(new LedgerCall(Function.VOID_HOLD, List.of(1L), List.of()));
+      calls.add(new LedgerCall(Function.PLACE_HOLD, List.of(other, 0L, NO_ACCOUNT), List.of(1L)));
+      calls.add(new LedgerCall(Function.CAPTURE_HOLD, List.of(other, 0L), List.of()));
+      calls.add(new LedgerCall(Function.VOID_HOLD, List.of(other), List.of()));
     }
     return calls;
   }

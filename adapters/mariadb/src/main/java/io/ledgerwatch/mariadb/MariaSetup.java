@@ -62,6 +62,9 @@ record MariaSetup(Database database, Script script) {
   /** No such function, or a wrong number of arguments. */
   private static final Set<Integer> WRONG_SIGNATURE = Set.of(1305, 1318);
 
+  /** A row with too many or too few values, as {@code SELECT *} gives once a column is added. */
+  private static final Set<Integer> WRONG_WIDTH = Set.of(1136, 1222);
+
   /** Reads the plan's setup, if it has one. */
   static Optional<MariaSetup> of(Database database) {
     return database
@@ -149,17 +152,18 @@ record MariaSetup(Database database, Script script) {
     Statements statements = new Statements(database, style);
     long end = Keys.of(Keys.ACCOUNTS, needs.accounts());
     long first = Keys.of(Keys.ACCOUNTS, 0);
+    long tried = Keys.of(Keys.ACCOUNTS, LedgerCall.trialAccount(needs));
     Sql.execute(connection, "START TRANSACTION");
     try {
-      for (KeyRange some : List.of(new KeyRange(first, first + 2), new KeyRange(end - 1, end))) {
+      for (KeyRange some : List.of(new KeyRange(first, tried + 1), new KeyRange(end - 1, end))) {
         Sql.execute(connection, statements.fill(connection, some, SqlTable.value("1000")));
       }
     } catch (SQLException e) {
       throw script.refusal(
-          "an account cannot be opened with just an id and a balance: " + said(connection, e));
+          "an account cannot be opened with %s: %s".formatted(database.columns().opening(), said(connection, e)));
     }
     if (style == Style.CUSTOM) {
-      pay(connection, statements, needs.fees());
+      pay(connection, statements, needs);
       for (LedgerCall call : LedgerCall.trials(needs)) {
         call(connection, statements, call);
       }
@@ -244,18 +248,30 @@ record MariaSetup(Database database, Script script) {
     try {
       Sql.execute(connection, statements.pay(payment).toList().get(0).sql());
     } catch (SQLException e) {
-      if (String.valueOf(e.getSQLState()).startsWith("42")) {
-        throw script.refusal(said(connection, e) + "; " + call.function().need());
+      if (isInTheCode(e)) {
+        throw script.refusal(said(connection, e) + "; " + call.function().need() + advice(e));
       }
     }
   }
 
-  private void pay(Connection connection, Statements statements, boolean fees) throws SQLException {
+  private static boolean isInTheCode(SQLException failure) {
+    return String.valueOf(failure.getSQLState()).startsWith("42")
+        || WRONG_WIDTH.contains(failure.getErrorCode());
+  }
+
+  private String advice(SQLException failure) {
+    return WRONG_WIDTH.contains(failure.getErrorCode())
+        ? database.columns().addedColumnAdvice()
+        : "";
+  }
+
+  private void pay(Connection connection, Statements statements, Needs needs) throws SQLException {
+    boolean fees = needs.fees();
     String returns =
         "SELECT data_type FROM information_schema.routines WHERE routine_schema = ? AND routine_name = 'transfer' AND routine_type = 'FUNCTION'";
     Optional<String> type = Sql.text(connection, returns, database.name());
     if (type.isPresent() && !type.get().matches(INTEGERS)) {
-      throw script.wrongSignature("transfer returns " + type.get(), fees);
+      throw script.wrongSignature("transfer returns " + type.get(), database.columns(), fees);
     }
     String takes =
         "SELECT data_type FROM information_schema.parameters WHERE specific_schema = ? AND specific_name = 'transfer' AND routine_type = 'FUNCTION' AND ordinal_position = 2";
@@ -266,16 +282,16 @@ record MariaSetup(Database database, Script script) {
           "transfer takes an account as %s, and with store.options.account_key it is given a UUID as text"
               .formatted(account.get()));
     }
-    Payment payment = new Payment("rehearsal", 0, 1, 1, 1, fees ? 1 : 0, null);
+    Payment payment = new Payment("rehearsal", 0, LedgerCall.trialAccount(needs), 1, 1, fees ? 1 : 0, null);
     try {
       Sql.execute(connection, statements.pay(payment).toList().get(0).sql());
     } catch (SQLException e) {
       String said = said(connection, e);
       if (WRONG_SIGNATURE.contains(e.getErrorCode())) {
-        throw script.wrongSignature(said, fees);
+        throw script.wrongSignature(said, database.columns(), fees);
       }
-      if (String.valueOf(e.getSQLState()).startsWith("42")) {
-        throw script.atFunction("a call of transfer fails: " + said);
+      if (isInTheCode(e)) {
+        throw script.atFunction("a call of transfer fails: " + said + advice(e));
       }
     }
   }

@@ -183,6 +183,32 @@ abstract class LedgersOnServers extends ReplicatedServers {
     assertNothingIsLeft();
   }
 
+  /** Its function stops early at two currencies, so only a payment within one shows the rest. */
+  @Test
+  void aLedgerThatTheAddedColumnBreaksIsRefusedWithTheCause() throws IOException {
+    String setup =
+        """
+        CREATE TABLE account (uid char(36) PRIMARY KEY, money char(1), balance bigint);
+        CREATE TABLE past LIKE account;
+        DELIMITER //
+        CREATE FUNCTION transfer(k text, payer char(36), payee char(36), amount bigint) RETURNS boolean
+        BEGIN
+          IF (SELECT count(DISTINCT money) FROM account WHERE uid IN (payer, payee)) > 1 THEN RETURN false; END IF;
+          INSERT INTO past SELECT * FROM account WHERE uid = payer;
+          RETURN true;
+        END""";
+    StoreSettings plan =
+        withConfinedSetup(setup)
+            .withOptions(
+                Map.of("account_key", "uid", "account_currency", "money", "currency_codes", "A, B"));
+    StoreAdapter.Needs twoCurrencies =
+        new StoreAdapter.Needs(4, 1, LIMIT, LIMIT, 1, 1, false, 2, 2, false, false);
+
+    assertThatThrownBy(() -> adapter.claim(plan, twoCurrencies))
+        .hasMessageContainingAll("Column count doesn't match", "store.options.account_id");
+    assertNothingIsLeft();
+  }
+
   @Test
   void aSetupsTablesHaveOneDigestOnAllMembersUntilAValueDiffers() throws IOException {
     String setup =

@@ -17,6 +17,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Payment;
 import io.ledgerwatch.api.Snapshots;
+import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.TableDigests;
@@ -298,6 +299,38 @@ class OwnLedgerTest extends OnASharedServer {
     server.execute("DROP SCHEMA later CASCADE");
   }
 
+  /** Its function stops early at two currencies, so only a payment within one shows the rest. */
+  @ParameterizedTest(name = "{2}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          uuid       | uuid   | make a unique bigint column yourself
+          uuid       | bigint | transfer(id text, source KEY, target KEY, amount bigint)
+          varchar(9) | text   | just a key (as text, a UUID has 36 characters), a currency and
+          """)
+  void aLedgerWithKeysAndCurrenciesIsRefusedWithTheCause(
+      String column, String parameter, String message) throws IOException {
+    String setup =
+        """
+        CREATE TABLE account (uid %s PRIMARY KEY, money text, balance bigint);
+        CREATE TABLE past (LIKE account);
+        CREATE FUNCTION transfer(key text, source %s, target %2$s, amount bigint)
+        RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
+          IF count(DISTINCT money) > 1 FROM account WHERE uid IN (source, target) THEN RETURN false; END IF;
+          INSERT INTO past SELECT * FROM account WHERE uid = source;
+          RETURN true;
+        END $$""";
+    StoreSettings settings =
+        custom("keyed", setup.formatted(column, parameter))
+            .withOptions(
+                Map.of("account_key", "uid", "account_currency", "money", "currency_codes", "A, B, C"));
+    StoreAdapter.Needs threeCurrencies =
+        new StoreAdapter.Needs(100, 100, NEEDS.duration(), NEEDS.history(), 1, 1, false, 2, 3, false, false);
+
+    assertThatThrownBy(() -> ADAPTER.claim(settings, threeCurrencies)).hasMessageContaining(message);
+  }
+
   static Stream<Arguments> badSetups() {
     String sound = TABLE + function("");
     return Stream.of(
@@ -312,6 +345,7 @@ class OwnLedgerTest extends OnASharedServer {
         arguments(sound + "CREATE TABLE receipt ()", "it makes receipt"),
         arguments(sound.replace("numeric(12, 2)", "float8"), "is double precision"),
         arguments(sound.replace("(id int", "(no int"), "has no column \"id\""),
+        arguments(sound.replace("(id int", "(id uuid"), "in store.options.account_key instead"),
         arguments(sound.replace(" PRIMARY KEY", ""), "needs a primary key or a unique index"),
         arguments(
             sound.replace("KEY,", "KEY, owner text NOT NULL,"), "null value in column \"owner\""),

@@ -99,6 +99,22 @@ public record LedgerNames(
     }
   }
 
+  /** All that an account is opened with, as a refusal says it. */
+  public String opening() {
+    return "just %s%s and a balance"
+        .formatted(
+            accountKey.isEmpty() ? "an id" : "a key (as text, a UUID has 36 characters)",
+            accountCurrency.isEmpty() ? "" : ", a currency");
+  }
+
+  /** Ends the refusal of a call that has failed, since a column that the run adds can break one. */
+  public String addedColumnAdvice() {
+    return accountKey.isPresent() && accountId.equals(ADDED_ID)
+        ? "; if the cause is the column %s, which the run adds to the accounts, make a unique bigint column yourself and name it in store.options.account_id"
+            .formatted(ADDED_ID)
+        : "";
+  }
+
   public String label(SqlTable table) {
     return table == SqlTable.ACCOUNT ? accountTable : table.label();
   }

@@ -54,10 +54,16 @@ public record Script(Path file, String text, List<Command> commands) {
         .orElseGet(() -> refusal(why));
   }
 
-  public IllegalArgumentException wrongSignature(String said, boolean fees) {
+  public IllegalArgumentException wrongSignature(String said, LedgerNames names, boolean fees) {
+    boolean keyed = names.accountKey().isPresent();
+    String account = keyed ? "KEY" : "bigint";
     return atFunction(
-        "%s; the style custom calls transfer(id text, source bigint, target bigint, amount bigint%s) returns boolean"
-            .formatted(said, fees ? ", fee_account bigint, fee bigint" : ""));
+        "%s; the style custom calls transfer(id text, source %s, target %2$s, amount bigint%s) returns boolean%s"
+            .formatted(
+                said,
+                account,
+                fees ? ", fee_account " + account + ", fee bigint" : "",
+                keyed ? ", where KEY is uuid or text, since store.options.account_key is set" : ""));
   }
 
   public IllegalArgumentException takesName(SqlTable own) {
@@ -85,8 +91,14 @@ public record Script(Path file, String text, List<Command> commands) {
     }
     if (!type.get().matches(types)) {
       throw refusal(
-          "the accounts' column %s is %s, and must be one of: %s"
-              .formatted(column, type.get(), types.replace("|", ", ")));
+          "the accounts' column %s is %s, and must be one of: %s%s"
+              .formatted(
+                  column,
+                  type.get(),
+                  types.replace("|", ", "),
+                  option.equals("account_id")
+                      ? "; name a key of UUIDs or text in store.options.account_key instead"
+                      : ""));
     }
   }
 

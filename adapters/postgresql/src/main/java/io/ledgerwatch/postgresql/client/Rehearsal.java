@@ -24,6 +24,9 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
    */
   private static final String MISTAKES = "(42|0A|2F|3F).*|23502|57014";
 
+  /** The state of a syntax error, which a row with too many values has too. */
+  private static final String WRONG_WIDTH = "42601";
+
   /** After a refusal the connection is in a failed transaction. */
   public void on(Connection connection) throws SQLException {
     SchemaNames layout = setup.layout();
@@ -43,7 +46,7 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
 
   private void open(Connection connection, SchemaNames layout) throws SQLException {
     for (long id :
-        LongStream.of(0, 1, 2, needs.accounts() - 1)
+        LongStream.of(0, 1, 2, LedgerCall.trialAccount(needs), needs.accounts() - 1)
             .filter(id -> id < needs.accounts())
             .distinct()
             .toArray()) {
@@ -57,8 +60,8 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
           throw setup
               .script()
               .refusal(
-                  "the account %d cannot be opened with just an id and a balance: %s"
-                      .formatted(id, setup.said(connection, e)));
+                  "the account %d cannot be opened with %s: %s"
+                      .formatted(id, layout.columns().opening(), setup.said(connection, e)));
         }
         Sql.execute(connection, "ROLLBACK TO unopened");
       }
@@ -93,9 +96,10 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
         connection,
         "transfer",
         layout.transfer("'rehearsal'::text", "0::bigint", "1::bigint", "1::bigint", fee),
-        said -> setup.script().wrongSignature(said, needs.fees()));
+        said -> setup.script().wrongSignature(said, layout.columns(), needs.fees()));
     try {
-      take(connection, Write.PAY, needs.fees() ? "0,1,1,1,1" : "0,1,1,0,0", "rehearsal");
+      String ids = "0," + LedgerCall.trialAccount(needs) + (needs.fees() ? ",1,1,1" : ",1,0,0");
+      take(connection, Write.PAY, ids, "rehearsal");
     } catch (SQLException e) {
       throw setup.script().atFunction(failure(connection, "transfer", e));
     }
@@ -139,13 +143,14 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
 
   private String failure(Connection connection, String function, SQLException e)
       throws SQLException {
-    return "a call of %s fails: %s%s"
+    return "a call of %s fails: %s%s%s"
         .formatted(
             function,
             setup.said(connection, e),
             PostgresSetup.details(e)
                 .map(ServerErrorMessage::getWhere)
                 .map(" (%s)"::formatted)
-                .orElse(""));
+                .orElse(""),
+            WRONG_WIDTH.equals(e.getSQLState()) ? setup.layout().columns().addedColumnAdvice() : "");
   }
 }
