@@ -197,8 +197,9 @@ abstract class LedgersOnServers extends ReplicatedServers {
           INSERT INTO past SELECT * FROM account WHERE uid = payer;
           RETURN true;
         END""";
+    StoreSettings plain = withConfinedSetup(setup);
     StoreSettings plan =
-        withConfinedSetup(setup)
+        new StoreSettings(plain.endpoints(), plain.prefix(), true, plain.options(), Map.of(), Style.CUSTOM)
             .withOptions(
                 Map.of("account_key", "uid", "account_currency", "money", "currency_codes", "A, B"));
     StoreAdapter.Needs twoCurrencies =
@@ -228,6 +229,21 @@ abstract class LedgersOnServers extends ReplicatedServers {
       assertThat(digests(ledger, 0).tables().get("entry"))
           .startsWith("1 rows")
           .isNotEqualTo(first.tables().get("entry"));
+    }
+    adapter.remove(plan);
+  }
+
+  @Test
+  void aDigestHasEveryDigitOfAFloat() throws IOException {
+    String setup = "CREATE TABLE rate (n int PRIMARY KEY, f float)//\nINSERT INTO rate VALUES (1, 1234567)";
+    StoreSettings plan = withConfinedSetup(ACCOUNTS + setup);
+    adapter.claim(plan, NEEDS);
+    try (Store ledger = adapter.open(plan)) {
+      String before = digests(ledger, 0).tables().get("rate");
+
+      change("UPDATE our_run.rate SET f = 1234568");
+
+      assertThat(digests(ledger, 0).tables().get("rate")).startsWith("1 rows").isNotEqualTo(before);
     }
     adapter.remove(plan);
   }

@@ -223,18 +223,26 @@ public record RowShape(
    * leaves an added column null, so of several the value is the only one that is not.
    */
   Optional<Map.Entry<Long, byte[]>> read(Serializable[] row, BitSet included) {
-    if (!isWithin(included) || !(row[included.get(0, id).cardinality()] instanceof Number number)) {
+    IntFunction<@Nullable Serializable> cell = column -> row[included.get(0, column).cardinality()];
+    Optional<Long> key = isWithin(included) ? key(cell.apply(id)) : Optional.empty();
+    if (key.isEmpty()) {
       return Optional.empty();
     }
-    IntFunction<@Nullable Serializable> cell = column -> row[included.get(0, column).cardinality()];
     List<Integer> held =
         values.stream().filter(column -> cell.apply(column) != null || values.size() == 1).toList();
     if (held.size() != 1) {
       return Optional.empty();
     }
     return value(unsigned(held.get(0), cell.apply(held.get(0))), compressed.get(held.get(0)))
-        .map(
-            value -> Map.entry(table.key(number.longValue() & masks.getOrDefault(id, -1L)), value));
+        .map(value -> Map.entry(key.get(), value));
+  }
+
+  /** An account that a ledger with keys opens by itself has no number, and gets a stray key. */
+  private Optional<Long> key(@Nullable Serializable cell) {
+    if (cell instanceof Number number) {
+      return Optional.of(table.key(number.longValue() & masks.getOrDefault(id, -1L)));
+    }
+    return cell == null ? Optional.of(table.key(Long.MIN_VALUE)) : Optional.empty();
   }
 
   /**

@@ -18,7 +18,7 @@ record MariaSetupTables(Database database) implements SetupTables {
   /** Each member works out a virtual column as it is read, perhaps from its clock. */
   private static final String COLUMNS =
       """
-      SELECT column_name FROM information_schema.columns WHERE table_schema = ?
+      SELECT column_name, data_type FROM information_schema.columns WHERE table_schema = ?
         AND cast(table_name AS binary) = cast(? AS binary) AND extra NOT LIKE '%VIRTUAL%'
       ORDER BY column_name""";
 
@@ -47,7 +47,7 @@ record MariaSetupTables(Database database) implements SetupTables {
     List<String> columns =
         Sql.list(
             snapshot,
-            row -> "cast(" + database.identifier(row.getString(1)) + " AS binary)",
+            row -> asBytes(row.getString(1), row.getString(2)),
             COLUMNS,
             database.name(),
             table.name());
@@ -63,5 +63,11 @@ record MariaSetupTables(Database database) implements SetupTables {
           rows.accept(whole.toByteArray());
         },
         "SELECT " + String.join(", ", columns) + " FROM " + table.quoted());
+  }
+
+  /** The server prints only six digits of a float, and all of a double. */
+  private String asBytes(String column, String type) {
+    return "cast(%s%s AS binary)"
+        .formatted(database.identifier(column), type.equals("float") ? " + 0e0" : "");
   }
 }

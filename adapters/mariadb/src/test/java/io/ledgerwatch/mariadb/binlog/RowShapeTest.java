@@ -44,6 +44,27 @@ class RowShapeTest {
   }
 
   @Test
+  void aRowWithNoNumberIsReadAsAStrayRow() {
+    byte integer = (byte) ColumnType.LONG.getCode();
+    TableMapEventData map = new TableMapEventData();
+    map.setColumnTypes(new byte[] {integer, integer});
+    map.setColumnNullability(BitSet.valueOf(new long[] {0b10}));
+    LedgerNames names = new LedgerNames("wallet", "no", "funds", Optional.of(Path.of("bank.sql")));
+    List<Column> columns =
+        List.of(new Column("funds", "int", false, false), new Column("no", "int null", false, false));
+
+    Map.Entry<Long, byte[]> row =
+        RowShape.of(names, SqlTable.ACCOUNT, map, () -> columns)
+            .orElseThrow()
+            .read(new Serializable[] {5, null}, BitSet.valueOf(new long[] {0b11}))
+            .orElseThrow();
+
+    assertThat(SqlTable.ACCOUNT.keys().contains(row.getKey())).isTrue();
+    assertThat(SqlTable.ACCOUNT.ownKeys().contains(row.getKey())).isFalse();
+    assertThat(new String(row.getValue(), UTF_8)).isEqualTo("5");
+  }
+
+  @Test
   void timestampsOfTheOldFormatFitTheCatalog() {
     byte integer = (byte) ColumnType.LONG.getCode();
     byte time = (byte) ColumnType.TIMESTAMP.getCode();
