@@ -94,3 +94,17 @@ Forty fresh seeds had eight legs, three currencies, holds and, where the store t
 None failed. The other two were inconclusive, because no payment of eight legs committed. The machine's load average was over 300 then, a median transfer took 0.4 and 1.1 s, and PostgreSQL refused most of the long ones at serializable. On a calmer machine the same plan passed four seeds of four, those two among them.
 
 `etcdctl make-mirror` copies every key again when it starts, and deletes none. After a restart the mirror kept seven holds that had been captured meanwhile. With no restart it passes.
+
+## What an independent trial found
+
+A model that had not written these features wrote two ledgers from the manual alone, one for PostgreSQL and one for MySQL and MariaDB. They had keys of `uuid`, `varchar` and `binary(16)`, two currencies, four legs, holds, a shared limit and an overdraft. The sound ones passed, and each planted mistake in the functions was named at a commit, with the exception below. Three things were wrong.
+
+| what was seen | cause | change |
+|---|---|---|
+| Eight values were changed on a replica, each in a table of its own, and only seven tables were reported. | MySQL and MariaDB print six digits of a `float`, so 1234567 and 1234568 had one hash. | A float is read as a double. |
+| A history trigger that copies `OLD.*` broke on the added column of numbers. The run took 101 s to end as inconclusive. | The rehearsal paid from account 0 to account 1. With currencies a sound ledger refuses that first, so the rest of its code was never tried. | It pays within one currency. The run is refused in 6 s, and the message says how to avoid the added column. |
+| A ledger that put money into an account of its own making failed with no commit, on MySQL and MariaDB. | That row has no number, and the binlog's reader took it for an event that it could not decode. | It is a stray row, as on PostgreSQL, and its commit is named. |
+
+An invisible column would spare the history trigger on MySQL and MariaDB. It was not tried, since PostgreSQL has none and the manual would then need two rules.
+
+Of the six ledgers that were refused before, one still cannot run as it is: a ledger that opens accounts during the load. No operation asks for that, and the row fails as `malformed-row`.

@@ -160,7 +160,8 @@ record MariaSetup(Database database, Script script) {
       }
     } catch (SQLException e) {
       throw script.refusal(
-          "an account cannot be opened with %s: %s".formatted(database.columns().opening(), said(connection, e)));
+          "an account cannot be opened with %s: %s"
+              .formatted(database.columns().opening(), said(connection, e)));
     }
     if (style == Style.CUSTOM) {
       pay(connection, statements, needs);
@@ -282,7 +283,8 @@ record MariaSetup(Database database, Script script) {
           "transfer takes an account as %s, and with store.options.account_key it is given a UUID as text"
               .formatted(account.get()));
     }
-    Payment payment = new Payment("rehearsal", 0, LedgerCall.trialAccount(needs), 1, 1, fees ? 1 : 0, null);
+    Payment payment =
+        new Payment("rehearsal", 0, LedgerCall.trialAccount(needs), 1, 1, fees ? 1 : 0, null);
     try {
       Sql.execute(connection, statements.pay(payment).toList().get(0).sql());
     } catch (SQLException e) {

@@ -199,9 +199,11 @@ abstract class LedgersOnServers extends ReplicatedServers {
         END""";
     StoreSettings plain = withConfinedSetup(setup);
     StoreSettings plan =
-        new StoreSettings(plain.endpoints(), plain.prefix(), true, plain.options(), Map.of(), Style.CUSTOM)
+        new StoreSettings(
+                plain.endpoints(), plain.prefix(), true, plain.options(), Map.of(), Style.CUSTOM)
             .withOptions(
-                Map.of("account_key", "uid", "account_currency", "money", "currency_codes", "A, B"));
+                Map.of(
+                    "account_key", "uid", "account_currency", "money", "currency_codes", "A, B"));
     StoreAdapter.Needs twoCurrencies =
         new StoreAdapter.Needs(4, 1, LIMIT, LIMIT, 1, 1, false, 2, 2, false, false);
 
@@ -235,7 +237,8 @@ abstract class LedgersOnServers extends ReplicatedServers {
 
   @Test
   void aDigestHasEveryDigitOfAFloat() throws IOException {
-    String setup = "CREATE TABLE rate (n int PRIMARY KEY, f float)//\nINSERT INTO rate VALUES (1, 1234567)";
+    String setup =
+        "CREATE TABLE rate (n int PRIMARY KEY, f float)//\nINSERT INTO rate VALUES (1, 1234567)";
     StoreSettings plan = withConfinedSetup(ACCOUNTS + setup);
     adapter.claim(plan, NEEDS);
     try (Store ledger = adapter.open(plan)) {

@@ -324,11 +324,19 @@ class OwnLedgerTest extends OnASharedServer {
     StoreSettings settings =
         custom("keyed", setup.formatted(column, parameter))
             .withOptions(
-                Map.of("account_key", "uid", "account_currency", "money", "currency_codes", "A, B, C"));
+                Map.of(
+                    "account_key",
+                    "uid",
+                    "account_currency",
+                    "money",
+                    "currency_codes",
+                    "A, B, C"));
     StoreAdapter.Needs threeCurrencies =
-        new StoreAdapter.Needs(100, 100, NEEDS.duration(), NEEDS.history(), 1, 1, false, 2, 3, false, false);
+        new StoreAdapter.Needs(
+            100, 100, NEEDS.duration(), NEEDS.history(), 1, 1, false, 2, 3, false, false);
 
-    assertThatThrownBy(() -> ADAPTER.claim(settings, threeCurrencies)).hasMessageContaining(message);
+    assertThatThrownBy(() -> ADAPTER.claim(settings, threeCurrencies))
+        .hasMessageContaining(message);
   }
 
   static Stream<Arguments> badSetups() {

@@ -63,7 +63,9 @@ public record Script(Path file, String text, List<Command> commands) {
                 said,
                 account,
                 fees ? ", fee_account " + account + ", fee bigint" : "",
-                keyed ? ", where KEY is uuid or text, since store.options.account_key is set" : ""));
+                keyed
+                    ? ", where KEY is uuid or text, since store.options.account_key is set"
+                    : ""));
   }
 
   public IllegalArgumentException takesName(SqlTable own) {

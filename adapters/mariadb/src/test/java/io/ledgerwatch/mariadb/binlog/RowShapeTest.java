@@ -51,7 +51,8 @@ class RowShapeTest {
     map.setColumnNullability(BitSet.valueOf(new long[] {0b10}));
     LedgerNames names = new LedgerNames("wallet", "no", "funds", Optional.of(Path.of("bank.sql")));
     List<Column> columns =
-        List.of(new Column("funds", "int", false, false), new Column("no", "int null", false, false));
+        List.of(
+            new Column("funds", "int", false, false), new Column("no", "int null", false, false));
 
     Map.Entry<Long, byte[]> row =
         RowShape.of(names, SqlTable.ACCOUNT, map, () -> columns)

@@ -151,6 +151,8 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
                 .map(ServerErrorMessage::getWhere)
                 .map(" (%s)"::formatted)
                 .orElse(""),
-            WRONG_WIDTH.equals(e.getSQLState()) ? setup.layout().columns().addedColumnAdvice() : "");
+            WRONG_WIDTH.equals(e.getSQLState())
+                ? setup.layout().columns().addedColumnAdvice()
+                : "");
   }
 }
