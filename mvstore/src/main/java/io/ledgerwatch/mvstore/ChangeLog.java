@@ -31,7 +31,9 @@ final class ChangeLog {
 
   private static final int TABLE_SHIFT = 60;
   private static final int BLOCK_TEXT_BYTES = 256 << 10;
-  private static final int MOST_SPARE_BYTES = 32 << 20;
+
+  /** What a node collects at once at top speed. Blocks that are made anew lengthen collections. */
+  private static final int MOST_SPARE_BYTES = 128 << 20;
 
   private final KeyRange keys;
   private final Changes opened = new Changes(0);

@@ -1,11 +1,10 @@
 package io.ledgerwatch.cli.hunt;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.ledgerwatch.cli.node.RunFolder;
+import io.ledgerwatch.cli.plan.Footprint;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Units;
 import io.ledgerwatch.cli.plan.UsageException;
-import java.lang.management.ManagementFactory;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
@@ -71,8 +70,7 @@ public final class Jobs {
   }
 
   private static long runsInMemory() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-        / BYTES_A_RUN;
+    return Footprint.machineMemoryBytes() / BYTES_A_RUN;
   }
 
   private static double busySeconds() {

@@ -20,7 +20,6 @@ import io.ledgerwatch.cli.store.Adapters;
 import io.ledgerwatch.cli.store.RunStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -117,10 +116,7 @@ public final class Preflight {
     }
     Plan.Fleet fleet = plan.fleet();
     if (fleet == null) {
-      long memory =
-          ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class)
-              .getTotalMemorySize();
-      checkMemory(plan, "this machine", topology.nodes(), memory);
+      checkMemory(plan, "this machine", topology.nodes(), Footprint.machineMemoryBytes());
       return;
     }
     for (Map.Entry<String, List<Node>> host : Placement.of(topology, fleet).byHost().entrySet()) {

@@ -3,6 +3,9 @@ package io.ledgerwatch.cli.plan;
 import static io.ledgerwatch.cli.plan.Units.GB;
 import static io.ledgerwatch.cli.plan.Units.MB;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
 /**
  * The memory and disk of one node: the limits of its heap, and an estimate of what it uses.
  *
@@ -32,6 +35,17 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
 
   /** The rows that one auditor has in hand as they came, of all copies together. */
   private static final long MOST_ROWS_IN_HAND = 12_000_000;
+
+  /**
+   * A collection stops its node, and with it every round. Its length follows what survives, so a
+   * larger young heap makes the stops rarer and hardly longer. See journal/twice.md.
+   */
+  private static final long ROOMY_YOUNG_BYTES = 640 * MB;
+
+  /** Such heaps are taken whole at the start, and together use about half of this for each. */
+  private static final long MEMORY_FOR_A_ROOMY_NODE = 3 * GB;
+
+  private static final long LEAST_ROOMY_SECONDS = 20;
 
   /** How hard a plan drives its nodes. */
   public enum Effort {
@@ -67,12 +81,48 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
   }
 
   public static Footprint of(Plan plan, Node node) {
+    Footprint roomy = of(plan, node, ROOMY_YOUNG_BYTES);
+    boolean holdsUpRounds = node.role() != Node.Role.STORAGE || node.label().equals("primary");
+    if (holdsUpRounds
+        && roomy.youngBytes + 2 * roomy.liveBytes <= roomy.maxHeapBytes
+        && hasMemoryToSpare(plan)) {
+      return roomy;
+    }
     long young =
         switch (effort(plan, node)) {
           case LIGHT -> 24 * MB;
           case HEAVY -> 96 * MB;
           case FLAT_OUT -> 256 * MB;
         };
+    return of(plan, node, young);
+  }
+
+  /** Whether it has the large young heap, whose pages must be touched before the load begins. */
+  public boolean isRoomy() {
+    return youngBytes == ROOMY_YOUNG_BYTES;
+  }
+
+  public static long machineMemoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  private static boolean hasMemoryToSpare(Plan plan) {
+    int nodes =
+        plan.harness().workerNodes()
+            + plan.harness().auditors()
+            + plan.store().shards()
+            + 3 * (plan.harness().logGroups() + plan.store().commitGroups());
+    return fillsOneMachine(plan)
+        && plan.duration().toSeconds() >= LEAST_ROOMY_SECONDS
+        && machineMemoryBytes() >= nodes * MEMORY_FOR_A_ROOMY_NODE;
+  }
+
+  private static boolean fillsOneMachine(Plan plan) {
+    return plan.fleet() == null
+        && Sizing.fillsOneMachine(plan.store().traits().speed().scalesOut(), plan.load().rate());
+  }
+
+  private static Footprint of(Plan plan, Node node, long young) {
     long unverified = rate(plan) * (UNVERIFIED_SECONDS + plan.harness().auditDelay().toSeconds());
     long logged = rate(plan) * plan.duration().toSeconds();
     int shards = node.role() == Node.Role.STORAGE ? plan.store().shards() : 1;
@@ -105,11 +155,13 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
 
   /** The heap starts at what a healthy run holds, since it grows only by full collections. */
   public long firstHeapBytes() {
-    return Math.min(maxHeapBytes, youngBytes + Math.max(youngBytes, liveBytes * 3 / 2));
+    return Math.min(
+        maxHeapBytes, youngBytes + Math.max(youngBytes, liveBytes * (isRoomy() ? 4 : 3) / 2));
   }
 
   public long memoryBytes() {
-    return OUTSIDE_HEAP + Math.min(maxHeapBytes, youngBytes + liveBytes * 3 / 2);
+    long used = Math.min(maxHeapBytes, youngBytes + liveBytes * 3 / 2);
+    return OUTSIDE_HEAP + (isRoomy() ? firstHeapBytes() : used);
   }
 
   /** Whether what it must hold fits in its heap at all. */
@@ -127,15 +179,15 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
 
   /**
    * What load starts from. On one machine a store that scales out carries twice the rate that heaps
-   * are sized for, and their slack covers that. With several commit groups, only its cores bound a
-   * fleet.
+   * are sized for, or more on a large one, and their slack covers that. With several commit groups,
+   * only its cores bound a fleet.
    */
   static long likelyRate(Plan plan) {
     if (plan.fleet() != null && plan.store().commitGroups() > 1) {
       return 2 * cores(plan) * plan.store().traits().speed().topRatePerCore();
     }
     boolean outgrows = plan.fleet() == null && plan.store().traits().speed().scalesOut();
-    return topRate(plan) * (outgrows ? 2 : 1);
+    return fillsOneMachine(plan) ? topRate(plan) * 5 / 2 : topRate(plan) * (outgrows ? 2 : 1);
   }
 
   /** A run is sized for no more than its cores could do at best. */

@@ -37,7 +37,11 @@ record Sizing(long accounts, int workers, long rate, int hosts, boolean scalesOu
 
   /** Whether one large machine is to be filled. On a small one, more nodes only cost more. */
   private boolean fillsOneMachine() {
-    return scalesOut && hosts == 0 && rate == 0 && cores() >= LARGE_MACHINE_CORES;
+    return hosts == 0 && fillsOneMachine(scalesOut, rate);
+  }
+
+  static boolean fillsOneMachine(boolean scalesOut, long rate) {
+    return scalesOut && rate == 0 && cores() >= LARGE_MACHINE_CORES;
   }
 
   private static int cores() {
