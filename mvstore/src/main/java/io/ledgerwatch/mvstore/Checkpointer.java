@@ -32,6 +32,12 @@ final class Checkpointer implements AutoCloseable {
 
   private static final long MOST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
+  /**
+   * Under a heavy load each row is fetched from far back in the history, which takes about 20 ns
+   * for each of its bytes. A gap of this much for each byte keeps that to a fiftieth of the time.
+   */
+  private static final long GAP_NANOS_A_BYTE = 1000;
+
   private final TableFiles files;
   private final ThreadLoop loop;
   private final Table table;
@@ -122,7 +128,8 @@ final class Checkpointer implements AutoCloseable {
 
   private boolean isDue(long gapNanos) {
     boolean worthIt = table.loggedBytes() - loggedBytes >= WORTH * table.rowBytes();
-    return gapNanos >= (worthIt ? LEAST_GAP_NANOS : MOST_GAP_NANOS);
+    long soonest = Math.max(LEAST_GAP_NANOS, table.rowBytes() * GAP_NANOS_A_BYTE);
+ return gapNanos >= MOST_GAP_NANOS || (worthIt && gapNanos >= soonest);
   }
 
   private void writeTable(long floor) {

@@ -135,12 +135,14 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
     int readers = Math.max(1, plan.harness().auditors() - 1); // The leader reads nothing.
     long captured =
         Math.min(256 * MB, rate(plan) * UNVERIFIED_SECONDS * CAPTURED_BYTES_PER_TRANSFER / readers);
-    return switch (node.role()) {
+    // The commit log is kept back to the oldest checkpoint of a storage node.
+ long commitLog = Math.max(GB, rate(plan) * 2400 / plan.store().commitGroups());
+ return switch (node.role()) {
       case WORKER -> sized(plan, young, unverified * workerBytes, 2 * GB, 0);
       case LOG ->
           sized(plan, young, unverified * logBytes, 2 * GB, Math.min(logLimit, logged * logBytes));
       case AUDITOR -> sized(plan, young, snapshots(plan, readers) + captured, 2 * GB, 0);
-      case COMMIT -> sized(plan, young, Math.min(256 * MB, rate(plan) * 2000), GB, GB);
+      case COMMIT -> sized(plan, young, Math.min(256 * MB, rate(plan) * 2000), GB, commitLog);
       case GATEWAY -> sized(plan, young, 0, GB, 0);
       case STORAGE, FOLLOWER, READER, MEMBER ->
           sized(plan, young, rows + history, 2 * budget, 2 * (rows + history));
