@@ -3,7 +3,9 @@ package io.ledgerwatch.postgresql;
 import static io.ledgerwatch.postgresql.Bank.soon;
 import static io.ledgerwatch.postgresql.TestCluster.ADAPTER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Commits.Status;
 import io.ledgerwatch.api.kit.Feed;
@@ -105,6 +107,23 @@ class FeedTest {
   void noReaderCountsAsASynchronousStandby() throws Exception {
     try (Bank raw = new Bank(ADAPTER.open(cluster.settings.withOptions(RAW)))) {
       noReaderCounts(raw);
+    }
+  }
+
+  @Test
+  void aFeedEndsWithItsServersConnectionsAndWaitsForNoMoreMessages() {
+    Members members = new Members(cluster.settings);
+    WalSource source = new WalSource(members, false);
+    try (Feed feed = source.feed(source.newest())) {
+      members.close();
+      assertThatThrownBy(
+              () -> {
+                // A few messages may have arrived already.
+                for (int i = 0; i < 20; i++) {
+                  feed.next(new Changes(1));
+                }
+              })
+          .isInstanceOf(StoreException.class);
     }
   }
 

@@ -81,7 +81,10 @@ final class Watch {
   private final Pace saves = new Pace(Duration.ofMillis(500));
   private CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
   private final Pace checks = new Pace(Duration.ofMillis(200));
-  private final Pace signsOfLife = new Pace(Duration.ofSeconds(3));
+
+  /** The auditors wait 30 s for one. They take each for a fault, and so close 2 s later. */
+  private final Pace signsOfLife = new Pace(Duration.ofSeconds(8));
+
   private final Pace readings = new Pace(Duration.ofSeconds(1));
 
   private @Nullable CompletableFuture<Optional<Known>> poll;

@@ -2,6 +2,8 @@ package io.ledgerwatch.postgresql.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Endpoint;
@@ -62,6 +64,7 @@ public final class PostgresServer implements AutoCloseable {
   private final Properties properties = new Properties();
   private final Connections reads;
   private final Connections writes;
+  private final Set<Connection> streams = ConcurrentHashMap.newKeySet();
   private volatile long senderBusyAt = System.nanoTime() - SLOW.toNanos();
 
   /** Whether the last call found it shutting down, or starting. */
@@ -219,8 +222,17 @@ public final class PostgresServer implements AutoCloseable {
             + senderTimeout.toMillis());
   }
 
+  /**
+   * The replication connections that are being read. They are cut when this is closed, as their
+   * readers would otherwise wait for the server's next message.
+   */
+  public Set<Connection> streams() {
+    return streams;
+  }
+
   @Override
   public void close() {
+    streams.forEach(Connections::abort);
     reads.close();
     writes.close();
   }

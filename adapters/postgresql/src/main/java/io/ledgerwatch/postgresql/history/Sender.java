@@ -49,6 +49,7 @@ final class Sender implements AutoCloseable {
     this.server = server;
     this.connection = connection;
     stream = connection.unwrap(PGConnection.class).getCopyAPI().copyDual(command);
+    server.streams().add(connection);
   }
 
   /** {@code command} may use the connection first, and gives the command that starts the stream. */
@@ -112,6 +113,7 @@ final class Sender implements AutoCloseable {
 
   @Override
   public void close() {
+    server.streams().remove(connection);
     Connections.abort(connection);
   }
 }
