@@ -31,7 +31,11 @@ The harness took 73 to 87 CPU-seconds of each seed, and PostgreSQL 20 to 22. So 
 The first idea was to make every class close what it opens, and to test that. That is a promise about some sixty pools and several drivers, which any later change could break in silence. A write that an old thread sends into the next run would be a false alarm.
 
 So a process proves it instead. After each job it looks at its own threads and at `/proc/self/fd`. If anything is left that could act, it exits, and the next run starts that node cold. A leak therefore costs seconds, and never an answer.
-A pool's idle thread with no timer is let be, since nothing can give it work. A collection closes the sockets that nothing refers to, so throwaway clusters needed no `close`.
+A pool's idle thread with no timer is let be, since nothing can give it work.
+
+At first a garbage collection closed whatever nothing referred to. That hid three owners that closed nothing, and made a test depend on the collector. Now a worker node closes its file of replies, and drops a reply that comes later, as a dead process would. The throwaway clusters of PostgreSQL and MySQL close their connections. No collection is left.
+
+On a cluster that stays up, auditors still retired after about one run in two. Their readers of the WAL waited up to a second for the server's next message, and a throwaway cluster had hidden that by stopping. A store now cuts its streams when it is closed.
 
 The store's own nodes always start cold, as do nodes with a disk or clock of their own, and all nodes of a plan with the user's jars.
 
@@ -60,16 +64,18 @@ A warm harness still takes about one core at 200 transfers a second. Its profile
 
 [The quicker opening](short-runs.md) is now in the product for runs on one machine. A fleet's hosts take far longer to arrive than it saves. The existing simulations go on playing a fleet's timing, and `HurrySimulationTest` plays the other.
 
-An earlier form hurried in every schedule, and also sent the last heartbeat early. Seven tests then had a seed that failed, and two tests of known issues passed. They were not examined to their causes, and `-Dsim.hurry=true` should bring most of them back:
+An earlier form hurried in every schedule, and also sent the last heartbeat early. Seven tests then had a seed that failed, and two tests of known issues passed. They were played again with `-Dsim.hurry=true` on the product's own timing:
 
-| test | seed | what happened |
-|---|---|---|
-| `BorrowersOwnFaultSimulationTest` | 7 | beside a real skipped commit, an `aborted-commit` on two sound replicas |
-| `MadeUpReadsSimulationTest` | 3 | a balance that was made up for 0.6 s was not found, and the run passed |
-| `OffChainSimulationTest` | 20 | the close never ended |
-| `SlowLinkSimulationTest` | 9 | a torn commit was named as `wrong-balance` |
-| `PaymentSimulationTest` | 19 and 4 | two entries for one flaw; `history-lost` on a sound store |
-| `PaceSimulationTest` | 2 | 157.6 transfers a second, of 160 |
+| test | seed | at first | with the product's timing |
+|---|---|---|---|
+| `MadeUpReadsSimulationTest` | 3 | a balance that was made up for 0.6 s was not found, and the run passed | the same, but the hurry is not its cause |
+| `BorrowersOwnFaultSimulationTest` | 7 | an `aborted-commit` on two sound replicas | mended, and now a test |
+| `OffChainSimulationTest` | 20 | the close never ended | holds; seed 32 blames the right copy for an `undone-commit` in place of a `stray-write`, which was not examined |
+| `SlowLinkSimulationTest` | 9 | a torn commit was named as `wrong-balance` | holds |
+| `PaymentSimulationTest` | 19 and 4 | two entries for one flaw; `history-lost` on a sound store | the same; both are known issues |
+| `PaceSimulationTest` | 2 | 157.6 transfers a second, of 160 | the audit lags 69 s behind slow scans |
+
+The first looked like a false pass that the hurry had brought. Of 100 seeds, that lie was missed in 25 without the hurry, in 36 with it, and in 37 if the lead auditor did not die either. A lie of 1.9 s was missed in none. Workers' reads are sampled five times a second, and the test's three seeds had been lucky. The guarantees now state that limit, and a test plays the longer lie with the hurry.
 
 ## More runs at once: it failed
 
