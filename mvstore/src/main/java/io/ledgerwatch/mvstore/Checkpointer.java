@@ -129,7 +129,7 @@ final class Checkpointer implements AutoCloseable {
   private boolean isDue(long gapNanos) {
     boolean worthIt = table.loggedBytes() - loggedBytes >= WORTH * table.rowBytes();
     long soonest = Math.max(LEAST_GAP_NANOS, table.rowBytes() * GAP_NANOS_A_BYTE);
- return gapNanos >= MOST_GAP_NANOS || (worthIt && gapNanos >= soonest);
+    return gapNanos >= MOST_GAP_NANOS || (worthIt && gapNanos >= soonest);
   }
 
   private void writeTable(long floor) {

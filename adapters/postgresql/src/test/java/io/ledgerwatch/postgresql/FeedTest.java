@@ -5,9 +5,9 @@ import static io.ledgerwatch.postgresql.TestCluster.ADAPTER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Commits.Status;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.history.Slot;

@@ -136,8 +136,8 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
     long captured =
         Math.min(256 * MB, rate(plan) * UNVERIFIED_SECONDS * CAPTURED_BYTES_PER_TRANSFER / readers);
     // The commit log is kept back to the oldest checkpoint of a storage node.
- long commitLog = Math.max(GB, rate(plan) * 2400 / plan.store().commitGroups());
- return switch (node.role()) {
+    long commitLog = Math.max(GB, rate(plan) * 2400 / plan.store().commitGroups());
+    return switch (node.role()) {
       case WORKER -> sized(plan, young, unverified * workerBytes, 2 * GB, 0);
       case LOG ->
           sized(plan, young, unverified * logBytes, 2 * GB, Math.min(logLimit, logged * logBytes));

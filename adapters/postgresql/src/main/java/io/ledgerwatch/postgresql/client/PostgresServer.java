@@ -2,8 +2,6 @@ package io.ledgerwatch.postgresql.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Endpoint;
@@ -20,6 +18,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 
