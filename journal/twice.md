@@ -1,0 +1,35 @@
+# The last step towards twice the rate
+
+## The problem
+
+With [the harness](path-of-a-row.md) and [the store](path-of-a-row-in-the-store.md) reworked, `examples/benchmark.toml` verified 1.72 times what 0.5.0 did on 32 cores. The aim was twice.
+The run left about nine of its cores idle. Each worker node has a bounded number of attempts in flight, so the rate follows the time of a round, and a round waits for whichever node has stopped.
+
+## What changed
+
+| change | where it applies | why |
+|---|---|---|
+| Young heaps of 640 MB in place of 256, touched at the start | top speed for 20 s or more, on one machine with 24 cores and 3 GB for each such node | A collection stops its node. Its length follows what survives, so it comes more rarely and is hardly longer. |
+| Four compiler threads, which inline less | top speed on many cores | The first ten seconds ran at half the rate. |
+| Load starts a quarter higher, and has twice the slots | top speed on a large machine | The rate had outgrown both. |
+| 16 entries of the commit log in flight, not 8 | the reference store | A slow sync then holds up fewer requests. |
+| A storage node keeps 128 MB of spare blocks, not 32 | the reference store | Blocks that are made anew lengthen collections. |
+| Checkpoints are up to 30 s apart, by the table's size | a table of over 10 MB | Under load each row is fetched from far back in the history. |
+
+## What they gained
+
+Thousands verified a second in 60 s, on 32 AMD EPYC cores. The three builds ran in turn, and every run passed. The host was crowded during the first round.
+
+| build | first round | second | third | memory | longest 99th percentile of a second's waits |
+|---|---|---|---|---|---|
+| 0.5.0 | 762 | 855 | 871 | 22 to 24 GB | 165 to 252 ms |
+| before these changes | 1,439 | 1,579 | 1,557 | 26 to 27 GB | 313 to 419 ms |
+| with them | 1,494 | 1,702 | 1,742 | 42 to 44 GB | 434 to 749 ms |
+
+So they gain 9% together, for 17 GB, and the worst second waits longer. A machine with less memory keeps the smaller heaps.
+Each change was first tried by itself in runs of 20 s, but those figures were lost with the machine that held them.
+
+## Not kept: larger entries for a fleet
+
+On 300 machines, a carrier took at most 1 MB of requests for each answer of the resolver, which allows about 2,000,000 attempts a second. The rate also dipped after 30 s, as if a heap grew.
+[The patch](twice-larger-entries.patch) lets a carrier take 4 MB, and sizes a large bank's heaps for its pinned history. It was in the last row above, but one machine has no carrier, and that bank is too small for the heaps to change. No figure of a fleet exists for it, so it was left out.
