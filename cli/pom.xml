@@ -304,6 +304,19 @@
           </execution>
         </executions>
       </plugin>
+      <!-- Plans find their adapters beside the jar, so the unit tests too run once it is packaged. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <phase>pre-integration-test</phase>
+            <configuration>
+              <classesDirectory>${project.build.directory}/lib/${project.build.finalName}.jar</classesDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <executions>
