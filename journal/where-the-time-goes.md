@@ -136,3 +136,9 @@ All visits together took 233 core-hours.
 
 The samples of the third visit show two causes that only one-core machines of unequal speed have. Clients send their batches to the commit groups in turn, so what is in flight gathers at the slowest leader. And the dip of 8 s came 30 s into the load, when every shard wrote its checkpoint at once.
 On the same 300 machines, what do a choice of the quicker group and a paced checkpoint gain, with the two builds run in turn?
+
+The figures of that visit were lost before they were written down. Its notes say that the commit took longer whenever more was in flight, though no commit node was full, and that the dip after 30 s stayed.
+
+## The questions for the fifth visit, written before it
+
+One machine has no carriers and no real network, so it cannot answer these. What does the release verify on 300 machines, and do [larger entries and a larger first heap](twice.md) add to that? Is a bug then named within 15 s, with a third of the harness and the leader cut off? If 300 machines hold, does the main job hold on 1,000?
