@@ -129,10 +129,15 @@ public final class AuditStatus {
     return loop.nanoTime() - windows.verified().markedAt;
   }
 
+  /** Shared limits are checked last, as a stretch is verified on all copies together. */
   public Map<String, Long> verifiedThrough() {
     Map<String, Long> verified = new LinkedHashMap<>();
     for (String copy : copies.keySet()) {
-      verified.put(copy, windows.position(windows.lastPassed(copy, ledger.cleared())));
+      Window passed =
+          checks.hasSharedLimits()
+              ? windows.verified()
+              : windows.lastPassed(copy, ledger.cleared());
+      verified.put(copy, windows.position(passed));
     }
     return verified;
   }

@@ -11,6 +11,7 @@ import io.ledgerwatch.audit.workload.Terms;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.harness.sim.schedule.BugSchedule;
 import io.ledgerwatch.harness.sim.schedule.LossSchedule;
 import io.ledgerwatch.harness.sim.schedule.RunSchedule;
@@ -105,6 +106,19 @@ class OperationSimulationTest {
     @Override
     public void plan() {
       underLoad(1, 4000, () -> cluster.allowsWriteSkew = true);
+      world.after(0, this::watchClaims);
+    }
+
+    private void watchClaims() {
+      long broken = cluster.firstBrokenLimit().orElse(Long.MAX_VALUE);
+      for (RunState state : states()) {
+        require(
+            state.verifiedThrough().values().stream().allMatch(claim -> claim < broken),
+            Invariant.RIGHT_FINDING,
+            "verified beyond the breach at " + broken,
+            state);
+      }
+      world.after(100 * World.MILLISECOND, this::watchClaims);
     }
 
     @Override
