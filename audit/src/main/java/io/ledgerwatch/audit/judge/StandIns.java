@@ -23,8 +23,9 @@ final class StandIns {
 
   private StandIns() {}
 
-  /** The anomaly that speaks for an event, with bounds in place of such a position. */
-  static Anomaly takenOut(Event event, Setting setting, SearchExtent extent) {
+  /** The anomaly that speaks for an entry's cause, with bounds in place of such a position. */
+  static Anomaly takenOut(Group entry, Setting setting, SearchExtent extent) {
+    Event event = entry.cause();
     Anomaly anomaly = event.anomaly();
     Long commit = anomaly.commit();
     if (commit == null
@@ -35,7 +36,7 @@ final class StandIns {
       return bounded(
           anomaly,
           anomaly.goodThrough(),
-          Math.max(anomaly.badAt(), row.readBy()),
+          Math.max(anomaly.badAt(), firstReadBy(entry, row.key())),
           anomaly.remark());
     }
     if (commit == null) {
@@ -81,6 +82,18 @@ final class StandIns {
       }
     }
     return bounded(anomaly, after, through, UNPLACED);
+  }
+
+  /** On any copy, since only their names decide which of two alike is the cause. */
+  private static long firstReadBy(Group entry, long key) {
+    return entry.events().stream()
+        .flatMap(event -> event.filings().stream())
+        .flatMap(
+            filing ->
+                filing.exhibit() instanceof RowExhibit row && row.key() == key
+                    ? Stream.ofNullable(row.readBy())
+                    : Stream.empty())
+        .reduce(Finding.UNBOUNDED, Math::min);
   }
 
   /** A transfer that the first member lacks is sorted at the start of its window. */

@@ -40,7 +40,7 @@ final class Writeup {
     SearchExtent coverage = entry.coverage;
     List<Event> group = entry.events();
     Event cause = entry.cause();
-    Anomaly shown = StandIns.takenOut(cause, setting, coverage);
+    Anomaly shown = StandIns.takenOut(entry, setting, coverage);
     Optional<Anomaly> unlisted = UnlistedRule.of(setting, cause, shown);
     Anomaly anomaly = unlisted.orElse(shown);
     List<String> copies = setting.copies().stream().filter(entry::isShownOn).toList();

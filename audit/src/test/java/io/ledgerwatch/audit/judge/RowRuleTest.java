@@ -14,6 +14,7 @@ import io.ledgerwatch.audit.exhibit.RowExhibit;
 import io.ledgerwatch.audit.exhibit.RowExhibit.Observation;
 import io.ledgerwatch.audit.exhibit.RowExhibit.Source;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What copy b said of account 1 over time. */
@@ -71,6 +72,21 @@ class RowRuleTest {
     assertThat(badAt(new RowExhibit("b", 1, read))).isEqualTo(25);
     assertThat(badAt(new RowExhibit("b", 1, read, 33L))).isEqualTo(33);
     assertThat(badAt(new RowExhibit("b", 1, replaced, 33L))).isEqualTo(29);
+  }
+
+  @Test
+  void aRowThatIsWrongOnTwoCopiesIsDatedByTheEarlierReadWhateverTheirNames() {
+    assertThat(badAt(readBy("a", 33), readBy("b", 34))).isEqualTo(33);
+    assertThat(badAt(readBy("a", 34), readBy("b", 33))).isEqualTo(33);
+  }
+
+  private static Exhibit readBy(String copy, long position) {
+    List<Observation> seen =
+        List.of(
+            new Observation(Source.CHECKED, copy, 10, true, "100"),
+            new Observation(Source.READ, copy, 25, true, "7"),
+            new Observation(Source.LATER_READ, copy, 40, true, "7"));
+    return new RowExhibit(copy, 1, seen, position);
   }
 
   @Test
@@ -132,8 +148,8 @@ class RowRuleTest {
         .isEqualTo("WRONG_READ [b] UNPROVEN - (10,30]");
   }
 
-  private static long badAt(Exhibit row) {
-    List<Filing> filed = List.of(Court.entry(row).getValue());
+  private static long badAt(Exhibit... rows) {
+    List<Filing> filed = Stream.of(rows).map(row -> Court.entry(row).getValue()).toList();
     return Grouping.entries(new Judge(Court.PLAIN), filed, SearchExtent.through(COPIES, 90))
         .get(0)
         .finding()
