@@ -43,7 +43,7 @@ final class DoubtAudit {
   /** History stays for so many verified windows, for doubts that are still on their way. */
   private static final int KEPT_WINDOWS = 16;
 
-  /** An open suspicion keeps that history for at most so many more windows. */
+  /** An open suspicion keeps that history until so many later windows are verified. */
   private static final int LONGEST_WAIT_IN_WINDOWS = 48;
 
   /** A snapshot holds nothing beyond the next heartbeat but one. */
@@ -71,6 +71,9 @@ final class DoubtAudit {
     ASKING,
     WRONG
   }
+
+  /** Two windows as they were when a suspicion came. A late audit has many between them. */
+  private record Heard(long verified, long newest) {}
 
   private final class Case {
     final Suspicion suspicion;
@@ -117,7 +120,7 @@ final class DoubtAudit {
   private final FactKeeper keeper;
   private final NavigableMap<Long, Window> kept = new TreeMap<>();
   private final Map<Suspicion, Case> cases = new LinkedHashMap<>();
-  private final Map<String, Long> verifiedWhenHeard = new HashMap<>();
+  private final Map<String, Heard> heard = new HashMap<>();
 
   /** The window at which this audit began, and the history before it that an earlier one kept. */
   private final Window first;
@@ -149,10 +152,11 @@ final class DoubtAudit {
   private long awaitedWindow() {
     long verified = windows.verified().ordinal();
     List<String> open = known().open().stream().map(Suspicion::name).toList();
-    verifiedWhenHeard.keySet().retainAll(Set.copyOf(open));
-    open.forEach(name -> verifiedWhenHeard.putIfAbsent(name, verified));
-    return verifiedWhenHeard.values().stream()
-        .filter(then -> then >= verified - LONGEST_WAIT_IN_WINDOWS)
+    heard.keySet().retainAll(Set.copyOf(open));
+    open.forEach(name -> heard.putIfAbsent(name, new Heard(verified, kept.lastKey())));
+    return heard.values().stream()
+        .filter(then -> then.newest >= verified - LONGEST_WAIT_IN_WINDOWS)
+        .map(Heard::verified)
         .reduce(verified, Math::min);
   }
 

@@ -36,6 +36,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A worker meant to take account 1 from 997 to 998, and has read 997 beside its receipt. */
@@ -208,6 +209,41 @@ class DoubtAuditTest {
     assertThat(open()).hasSize(1);
   }
 
+  @Test
+  void anOpenDoubtKeepsItsHistoryWhileALateAuditCatchesUpAndNotForEver() {
+    SimNode node = new World(1).start("auditor-1");
+    FactKeeper keeper = keeper(node);
+    Windows windows = mock(Windows.class);
+    when(windows.verified()).thenReturn(window(1));
+    DoubtAudit doubts = new DoubtAudit(node, mock(Auditors.class), windows, keeper);
+    LongStream.rangeClosed(2, 100).forEach(ordinal -> doubts.marked(window(ordinal)));
+    Suspicion doubt = new Suspicion("worker", 1, "a", 0, ofAStaleRead(window(60).heartbeat));
+    keeper.learn(Facts.of(Suspicions.NONE.with(doubt)));
+    doubts.marked(window(101));
+
+    when(windows.verified()).thenReturn(window(101));
+    doubts.marked(window(102));
+    assertThat(doubts.keptAfter("a")).isLessThan(60);
+
+    LongStream.rangeClosed(103, 200).forEach(ordinal -> doubts.marked(window(ordinal)));
+    when(windows.verified()).thenReturn(window(200));
+    doubts.marked(window(201));
+    assertThat(doubts.keptAfter("a")).isGreaterThan(101);
+  }
+
+  private static Window window(long ordinal) {
+    Window window = new Window(new Heartbeat(ordinal, ordinal, ordinal), 0, 1, true);
+    window.positions.put("a", ordinal);
+    return window;
+  }
+
+  private static FactKeeper keeper(SimNode node) {
+    FactKeeper.Shelf shelf = mock(FactKeeper.Shelf.class);
+    when(shelf.save(any())).thenReturn(completedFuture(true));
+    Setting setting = new Setting(new Bank(7, 3, 3000, 0, 5), List.of("a"), false, true);
+    return new FactKeeper(node, setting, shelf, Clock.systemUTC());
+  }
+
   private ReadDoubt ofAStaleRead(Heartbeat shown) {
     WrongReads.Row row = new WrongReads.Row(WrongReads.How.NOT_IN_HISTORY, 1, 0, "997", "998");
     return new ReadDoubt(WrongReads.one("a", row), shown, shown, null, usual, true, null);
@@ -233,10 +269,7 @@ class DoubtAuditTest {
   private List<Suspicion> open() {
     World world = new World(1);
     SimNode node = world.start("auditor-1");
-    FactKeeper.Shelf shelf = mock(FactKeeper.Shelf.class);
-    when(shelf.save(any())).thenReturn(completedFuture(true));
-    Setting setting = new Setting(new Bank(7, 3, 3000, 0, 5), List.of("a"), false, true);
-    FactKeeper keeper = new FactKeeper(node, setting, shelf, Clock.systemUTC());
+    FactKeeper keeper = keeper(node);
     Layout layout = mock(Layout.class);
     when(layout.listsCommits(any())).thenReturn(true);
     when(layout.members()).thenReturn(hasAPeer ? List.of("a", "b") : List.of("a"));
