@@ -53,11 +53,15 @@ final class EtcdPrefix extends Prefix {
     }
   }
 
-  /** A deleted row takes more space, not less, until etcd is compacted. */
+  /**
+   * A deleted row takes more space, not less, until etcd is compacted. Each revision is kept small,
+   * since {@code etcdctl make-mirror} replays it as one transaction, and exits if that is refused.
+   */
   @Override
   protected void delete(List<String> names) {
     for (int at = 0; at < names.size(); ) {
-      int count = names.size() <= FEW_ROWS ? names.size() : admit(names.size() - at);
+      int wanted = Math.min(names.size() - at, EtcdWriter.MAX_NAMES);
+      int count = names.size() <= FEW_ROWS ? wanted : admit(wanted);
       DeleteRangeRequest range =
           DeleteRangeRequest.newBuilder()
               .setKey(keys.key(names.get(at)))

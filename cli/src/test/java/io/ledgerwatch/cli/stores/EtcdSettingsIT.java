@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** The adapter alone, against an etcd that a user has set up in a less usual way. */
 class EtcdSettingsIT {
@@ -78,6 +79,30 @@ class EtcdSettingsIT {
         assertThat(store.readLatest(accounts).join().size()).isEqualTo(accounts.length);
       }
     }
+  }
+
+  @Test
+  void rowsAreDeletedInRevisionsThatMakeMirrorCanReplayAsOneTransaction() throws Exception {
+    try (OwnEtcd etcd = new OwnEtcd(dir, "http")) {
+      StoreSettings settings = ready(etcd, Map.of());
+      adapter.claim(settings, NEEDS);
+      try (Store store = adapter.open(settings)) {
+        store.fill(new KeyRange(0, 200), new byte[] {'7'}).join();
+      }
+      long revision = accounts(etcd, 0).at("/header/revision").asLong();
+      adapter.release(settings);
+      adapter.remove(settings);
+      for (long left = 200; left > 0; ) {
+        long before = left;
+        left = accounts(etcd, ++revision).path("count").asLong(0);
+        assertThat(before - left).isLessThanOrEqualTo(128);
+      }
+    }
+  }
+
+  private static JsonNode accounts(OwnEtcd etcd, long revision) throws Exception {
+    return Json.MAPPER.readTree(
+        etcd.ask("get --prefix bank/account/ --limit=1 -wjson --rev=" + revision));
   }
 
   @Test
