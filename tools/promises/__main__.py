@@ -9,13 +9,15 @@ import time
 import traceback
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
 from checks import CHECKS
+from campaign import drive_campaign
 from driver import build_recorder, drive
 from run import Run
-from scenarios import ALL, MANAGED, QUICK, SHORT, Scenario, crash, drawn
+from scenarios import ALL, JOURNAL, MANAGED, OPERATIONS, QUICK, SHORT, WARM, Scenario, crash, drawn
 
 ROOT = Path(__file__).resolve().parents[2]
 CORES_FOR_A_RUN = 5
@@ -44,6 +46,8 @@ def _summary(run: Run) -> str:
         text += f"; at {run.report['violations'][0]['commit_label'] or 'bounds only'}"
     if run.scenario.times_outages:
         text += f"; {len(run.report['outages'])} outages"
+    if run.scenario.seed:
+        text += f"; {len(seen.warm_nodes)} warm nodes"
     if run.scenario.overloaded:
         text += f"; {run.report['transfers']['per_second']:,}/s, lag up to {seen.longest_lag:.0f} s"
     if run.told_off_the_log:
@@ -53,18 +57,31 @@ def _summary(run: Run) -> str:
     return f"{text}; {seen.seconds:.0f} s, load average {seen.load_average:.0f}"
 
 
-def _try(options: argparse.Namespace, scenario: Scenario) -> Result:
+def _unchecked(scenario: Scenario) -> Result:
+    trace = {"tried": [traceback.format_exc()]}
+    return Result(scenario.name, trace, ["?"] * len(CHECKS), "it could not be checked")
+
+
+def _try(options: argparse.Namespace, scenario: Scenario) -> list[Result]:
     # Millions of small objects and no cycles: the collector would only cost time.
     gc.disable()
-    folder = options.out / scenario.name
+    make = drive_campaign if scenario.seeds else drive
     try:
         if not options.again:
-            drive(scenario, folder, options.command, options.out / "recorder.jar")
+            make(
+                scenario, options.out / scenario.name, options.command, options.out / "recorder.jar"
+            )
+    except Exception:
+        return [_unchecked(scenario)]
+    return [_judge(one, options.out / one.name) for one in scenario.seeds or [scenario]]
+
+
+def _judge(scenario: Scenario, folder: Path) -> Result:
+    try:
         run = Run(scenario, folder)
         broken = {column: list(check(run)) for column, _, check in CHECKS}
     except Exception:
-        trace = {"tried": [traceback.format_exc()]}
-        return Result(scenario.name, trace, ["?"] * len(CHECKS), "it could not be checked")
+        return _unchecked(scenario)
     idle = [] if run.report["violations"] else ["3", "4"]
     idle += [] if run.loss.commits else ["lost"]
     idle += [] if run.passed else ["reads"]
@@ -72,6 +89,8 @@ def _try(options: argparse.Namespace, scenario: Scenario) -> Result:
     idle += [] if run.record.totals and (run.passed or run.wrong_totals) else ["sum"]
     idle += [] if scenario.in_own_log else ["log"]
     idle += [] if scenario.times_outages and run.passed else ["outage"]
+    idle += [] if scenario.has_operations else ["ops"]
+    idle += [] if scenario.seed else ["seed"]
     cells = ["NO" if broken[column] else "-" if column in idle else "ok" for column in broken]
     return Result(scenario.name, broken, cells, _summary(run))
 
@@ -96,6 +115,9 @@ def _options() -> argparse.Namespace:
     which.add_argument(
         "--managed", action="store_true", help="elections, shards, topics and own ledgers"
     )
+    which.add_argument("--operations", action="store_true", help="legs, currencies, holds, limits")
+    which.add_argument("--journal", action="store_true", help="SQL stores with a journal")
+    which.add_argument("--warm", action="store_true", help="campaigns, whose seeds share processes")
     names = [scenario.name for scenario in ALL]
     which.add_argument("--only", nargs="+", choices=names, metavar="NAME", help=", ".join(names))
     which.add_argument(
@@ -135,9 +157,9 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
     if options.only:
         by_name = {scenario.name: scenario for scenario in ALL}
         return [by_name[name] for name in dict.fromkeys(options.only)]
-    if options.managed:
-        return MANAGED
-    return SHORT if options.short else QUICK if options.quick else ALL
+    sets = {"short": SHORT, "quick": QUICK, "managed": MANAGED}
+    sets |= {"operations": OPERATIONS, "journal": JOURNAL, "warm": WARM}
+    return next((scenarios for name, scenarios in sets.items() if getattr(options, name)), ALL)
 
 
 def main() -> int:
@@ -154,7 +176,8 @@ def main() -> int:
     results = []
     for alone, jobs in (False, options.jobs), (True, 1):
         with ProcessPoolExecutor(jobs) as pool:
-            for result in pool.map(partial(_try, options), [s for s in chosen if s.alone == alone]):
+            rows = pool.map(partial(_try, options), [s for s in chosen if s.alone == alone])
+            for result in chain.from_iterable(rows):
                 _row(result.name, result.cells, result.summary)
                 results.append(result)
     print()

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any, Callable
 
 from own_logs import wal_files, wal_records
+from own_servers import pg_ctl
 from own_tools import (
     etcd_write,
     etcdctl,
@@ -19,6 +20,7 @@ from own_tools import (
     mariadb,
     mariadb_write,
     mongodb_write,
+    own_psql,
     postgresql_write,
     psql,
 )
@@ -168,7 +170,12 @@ DEEDS: dict[str, dict[str, Deed]] = {
             " WHERE usename = 'postgres' AND datname IS NOT NULL",
         ),
     },
+    "sql": {
+        "crash": _running(pg_ctl, "restart"),
+        "move-unplaced": _running(own_psql, MOVE, result=UNPLACED),
+    },
     "mariadb": {
+        "move-unplaced": _running(mariadb, MOVE, result=UNPLACED),
         "tamper": lambda member: mariadb_write(member, MOVE),
         "move-locally": _running(mariadb, "SET wsrep_on = OFF", MOVE, result=UNPLACED),
         "delete-locally": _running(mariadb, "SET wsrep_on = OFF", DELETE, result=UNPLACED),

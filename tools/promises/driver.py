@@ -23,8 +23,10 @@ from moments import MOMENTS, Now
 from observed import Observed
 from outside import Outside, processes_of
 from replays import replay
-from scenarios import ALL, BASE, Scenario, steps
+from scenarios import ALL, BASE, MEMBERS, Scenario, steps
 
+WRAPPERS = "META-INF/services/io.ledgerwatch.api.StoreWrapper"
+RESIDENT = "io.ledgerwatch.api.promises.Resident"
 RUN_SECONDS = 300
 COMMAND_SECONDS = 120
 BALANCES_SECONDS = 90
@@ -42,9 +44,8 @@ def build_recorder(api: Path, jar: Path) -> None:
         subprocess.run([javac, "-cp", api, "-d", classes, *sources], check=True)
         for file in Path(classes).rglob("*.class"):
             archive.write(file, file.relative_to(classes))
-        archive.writestr(
-            "META-INF/services/io.ledgerwatch.api.StoreWrapper", "io.ledgerwatch.promises.Recorder"
-        )
+        archive.writestr(WRAPPERS, "io.ledgerwatch.promises.Recorder")
+        archive.writestr("META-INF/MANIFEST.MF", f"Premain-Class: {RESIDENT}\n")
 
 
 def _toml(value: Any) -> str:
@@ -70,18 +71,28 @@ class Driver:
         (self.folder / "record/lie").mkdir(parents=True, exist_ok=True)
         for lie in self.scenario.lies:
             (self.folder / "record/lie" / lie).touch()
-        plan = BASE | self.scenario.plan
-        plan |= {"duration": f"{plan['duration']}s", "store.jars": [str(self.jar)]}
-        file = self.folder / "plan.toml"
         with ExitStack() as servers:
-            if self.scenario.own_etcd:
-                plan |= self._start_etcd(servers)
-            if self.scenario.pipeline:
-                plan |= self._start_pipeline(servers)
-            if self.scenario.ledger:
-                plan |= self._write_ledger(*self.scenario.ledger)
-            file.write_text("".join(f"{key} = {_toml(value)}\n" for key, value in plan.items()))
-            self._run(file)
+            self._run(self.prepare(servers, {"store.jars": [str(self.jar)]}))
+        self.gather()
+
+    def prepare(self, servers: ExitStack, more: dict[str, Any]) -> Path:
+        """Starts the servers that a user would have, and writes the plan."""
+        plan = BASE | self.scenario.plan | more
+        plan["duration"] = f"{plan['duration']}s"
+        if self.scenario.own_etcd:
+            plan |= self._start_etcd(servers)
+        if self.scenario.own_postgresql:
+            plan |= self._start_postgresql(servers)
+        if self.scenario.pipeline:
+            plan |= self._start_pipeline(servers)
+        if self.scenario.ledger:
+            plan |= self._write_ledger(*self.scenario.ledger)
+        file = self.folder / "plan.toml"
+        file.write_text("".join(f"{key} = {_toml(value)}\n" for key, value in plan.items()))
+        return file
+
+    def gather(self) -> None:
+        """Asks the commands and the store's own tools about a run that has ended."""
         (self.folder / "ballast").unlink(missing_ok=True)
         for node in self.scenario.small_disks:
             small_disks.keep(self.folder, node)
@@ -118,6 +129,11 @@ class Driver:
         follower = {"name": "mirror", "kind": "etcd", "endpoints": mirror}
         return {"store.endpoints": source, "followers": [follower]}
 
+    def _start_postgresql(self, servers: ExitStack) -> dict[str, Any]:
+        self.own_nodes = servers.enter_context(own_servers.postgresql_pair())
+        self.environment |= own_servers.LOGIN
+        return {"store.endpoints": [node["address"] for node in self.own_nodes.values()]}
+
     def _collect(self) -> None:
         with tempfile.TemporaryDirectory() as elsewhere:
             file = Path(elsewhere, "collected/report.json")
@@ -136,14 +152,14 @@ class Driver:
                 stderr=out,
             )
         with ThreadPoolExecutor() as pool:
-            meddling = pool.submit(self._meddle, launcher.pid)
+            meddling = pool.submit(self.meddle, launcher.pid)
             try:
                 while launcher.poll() is None and time.monotonic() - started < RUN_SECONDS:
-                    self._watch()
+                    self.watch()
                     time.sleep(POLL_SECONDS)
                 self.observed.exit_status = launcher.poll()
                 self.observed.seconds = time.monotonic() - started
-                self._watch()
+                self.watch()
             finally:
                 self.ended.set()
                 launcher.kill()
@@ -161,7 +177,7 @@ class Driver:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
 
-    def _watch(self) -> None:
+    def watch(self) -> None:
         file = self.folder / "report.json"
         if not file.exists():
             return
@@ -183,7 +199,7 @@ class Driver:
             if violation["named_at"]:
                 seen.named_at.setdefault(str(violation["first_bad_commit"]), time.time())
 
-    def _meddle(self, launcher: int) -> None:
+    def meddle(self, launcher: int) -> None:
         outside = Outside(
             self.scenario, self.folder, launcher, self.environment, self.observed, self.own_nodes
         )
@@ -199,10 +215,11 @@ class Driver:
                 elif not self._await(step.nodes):
                     return
                 self.observed.steps_done += 1
-            if self.scenario.verdict == "pass" and self._await("last-seconds"):
+            reads = self.scenario.verdict == "pass" and self.scenario.read_at_the_end
+            if reads and self._await("last-seconds"):
                 if self.scenario.store == "reference":
                     self._read_copies(outside)
-                elif self.scenario.read_at_the_end:
+                else:
                     self._read_members(outside)
 
     def _read_copies(self, outside: Outside) -> None:
@@ -214,9 +231,10 @@ class Driver:
 
     def _read_members(self, outside: Outside) -> None:
         """A copy that stands still holds the closing open. The launcher has a cluster to run."""
-        has_follower = "follower" in self.scenario.copies
+        has_follower = "follower" in self.scenario.copies and not self.scenario.seed
         script = "0 stop follower-1; 0 resume follower-1"
-        hold, release = steps(script if has_follower else "0 lie hold; 0 retract hold")
+        late = f"hold.{[copy for copy in self.scenario.copies if copy in MEMBERS][-1]}"
+        hold, release = steps(script if has_follower else f"0 lie {late}; 0 retract {late}")
         outside.take(hold)
         if self._await("closing") and not self.ended.wait(QUIET_SECONDS):
             for member, lines in self._balances_once_alike(outside).items():

@@ -6,6 +6,7 @@ from typing import Iterable
 from record import Sent
 
 MASK = (1 << 64) - 1
+MOST_HOLDS = 16_384
 
 
 def weight(account: int) -> int:
@@ -15,16 +16,27 @@ def weight(account: int) -> int:
 
 
 class Bank:
-    """Moves only forward. `cuts` are the ends of the ranges that `weighted_sum` will be asked."""
+    """Moves only forward. `cuts` are the ends of the ranges that `weighted_sum` will be asked.
+
+    The holds follow the accounts in `balances`. One that has 0 there has no row, unless it is among
+    the first `escrows`, which last.
+    """
 
     def __init__(
-        self, accounts: int, total: int, commits: list[tuple[int, Sent]], cuts: Iterable[int] = ()
+        self,
+        accounts: int,
+        escrows: int,
+        total: int,
+        commits: list[tuple[int, Sent]],
+        cuts: Iterable[int] = (),
     ) -> None:
         each, richer = divmod(total, accounts)
-        self.balances = [each + 1] * richer + [each] * (accounts - richer)
+        self._lasting = accounts + escrows
+        self.balances = [each + 1] * richer + [each] * (accounts - richer) + [0] * MOST_HOLDS
+        keys = len(self.balances)
         self.stale: list[tuple[int, Sent]] = []  # commits that had read other balances than these
         self._pending = sorted(commits, key=lambda commit: commit[0], reverse=True)
-        self._cuts = sorted({0, accounts, *(min(cut, accounts) for cut in cuts)})
+        self._cuts = sorted({0, keys, *(min(cut, keys) for cut in cuts)})
         self._sums = [
             sum(weight(account) * self.balances[account] for account in range(start, end))
             for start, end in zip(self._cuts, self._cuts[1:])
@@ -33,22 +45,22 @@ class Bank:
     def advance(self, version: int) -> None:
         while self._pending and self._pending[-1][0] <= version:
             at, sent = self._pending.pop()
-            if any(
-                self.balances[key] != read for key, read in zip(sent.rows[::3], sent.rows[1::3])
-            ):
+            if any(self.balances[row.key] != (row.expected or 0) for row in sent.rows):
                 self.stale.append((at, sent))
             for account, change in sent.legs.items():
                 self.balances[account] += change
                 self._sums[bisect_left(self._cuts, account + 1) - 1] += weight(account) * change
 
     def lines(self) -> list[str]:
-        return [f"{account},{held}" for account, held in enumerate(self.balances)]
+        rows = enumerate(self.balances)
+        return [f"{key},{held}" for key, held in rows if held or key < self._lasting]
 
     def weighted_sum(self, start: int, end: int) -> tuple[int, int]:
-        """How many accounts a range of keys has, and the sum of their weighted balances."""
+        """How many rows a range of keys has, and the sum of their weighted balances."""
         start, end = min(start, len(self.balances)), min(end, len(self.balances))
         sums = self._sums[bisect_left(self._cuts, start) : bisect_left(self._cuts, end)]
-        return end - start, sum(sums) & MASK
+        absent = self.balances[max(start, self._lasting) : end].count(0)
+        return end - start - absent, sum(sums) & MASK
 
 
 def covers(spans: Iterable[tuple[int, int]], start: int, end: int) -> bool:

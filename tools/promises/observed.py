@@ -34,6 +34,8 @@ class Observed:
     silent: list[str] = field(default_factory=list)  # nodes that it called down under load
     longest_lag: float = 0  # of the audit, by its own word
     collected: dict[str, Any] = field(default_factory=dict)  # "status" and "report" of `collect`
+    warm_nodes: list[str] = field(default_factory=list)  # in a process that served the last seed
+    campaign: dict[str, Any] = field(default_factory=dict)  # its "status" and "results"
 
     def save(self, folder: Path) -> None:
         (folder / "record/observed.json").write_text(json.dumps(asdict(self), indent=1))

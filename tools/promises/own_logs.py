@@ -19,10 +19,10 @@ ORIGINS = 10_000  # a position on MySQL ends in four digits for its server
 
 _BINLOG = re.compile(
     r"(?:GTID_NEXT= '|\tGTID )([\w-]+[:-](\d+))\b(?!-)"
-    r"|`receipt`\n(?:### WHERE\n.*\n.*\n)?### SET\n###   @1=(\d+)\n###   @2='([\d ]+)'"
+    r"|`receipt`\n(?:### WHERE\n.*\n.*\n)?### SET\n###   @1=(\d+)\n###   @2='([\d +-]+)'"
 )
 _WAL_RECORD = re.compile(r"tx: +(\d+), lsn: (\w+/\w+),.*?desc: (\w+)")
-_RECEIPT_TUPLE = re.compile(rb"(?=(.{7}\0)(.)(\d+ \d+ \d+ \d[\d ]*))", re.DOTALL)
+_RECEIPT_TUPLE = re.compile(rb"(?=(.{7}\0)(.)(\d+ \d+ \d+ \d[\d +-]*))", re.DOTALL)
 _OPLOG_RECEIPTS = """db.getSiblingDB('local').oplog.rs.find({op: {$ne: 'n'}}).toArray()
   .flatMap(entry => entry.o.applyOps ?? [entry]).filter(write => /^receipt/.test(write.o._id))
   .map(write => write.o._id.slice(8) + ',' + write.o.value).join('\\n')"""
@@ -132,7 +132,7 @@ def _of_mongodb(node: Any, record: Path) -> OwnLog:
         own_servers.await_words(log, "Waiting for connections")
         words = "mongosh", "--quiet", address, "--eval", _OPLOG_RECEIPTS
         lines = subprocess.check_output(words, text=True, timeout=4 * COMMAND_SECONDS)
-    receipts = re.findall(r"^(\d+),([\d ]+)$", lines, re.MULTILINE)
+    receipts = re.findall(r"^(\d+),([\d +-]+)$", lines, re.MULTILINE)
     return OwnLog({}, [name for slot, text in receipts if (name := named_by(int(slot), text))])
 
 

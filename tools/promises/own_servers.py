@@ -1,17 +1,20 @@
 """Servers that the check runs itself, as a user would."""
 
+import os
 import shutil
 import socket
 import subprocess
+import tempfile
 import time
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any, Iterator
 
-from own_tools import etcdctl
+from own_tools import etcdctl, own_psql
 
 START_SECONDS = 150
 EXAMPLES = Path(__file__).resolve().parents[2] / "examples"
+LOGIN = {"LEDGERWATCH_STORE_USER": "tenant", "LEDGERWATCH_STORE_PASSWORD": "trusted"}
 PORT_BLOCKS = range(10_240, 16_000, 64)
 
 
@@ -66,6 +69,45 @@ def mirrored(folder: Path) -> Iterator[dict[str, Any]]:
         words = f"--endpoints={source}", "make-mirror", "--prefix=ledgerwatch/"
         words += "--dest-prefix=ledgerwatch/", mirror
         start(running, folder / "make-mirror.log", "etcdctl", *words)
+        yield nodes
+
+
+def _as_owner(program: str, *words: str) -> None:
+    """PostgreSQL does not run as root."""
+    folders = Path("/usr/lib/postgresql").glob("*/bin")
+    path = os.pathsep.join([os.environ["PATH"], *map(str, folders)])
+    user = "nobody" if os.getuid() == 0 else None
+    command = [shutil.which(program, path=path) or program, *words]
+    subprocess.run(command, user=user, cwd="/", check=True, stdout=subprocess.DEVNULL)
+
+
+def pg_ctl(server: Any, verb: str) -> None:
+    """A server is stopped as in a crash."""
+    data, port = server["data_dir"], server["address"].partition(":")[2]
+    options = f"-c port={port} -c listen_addresses=127.0.0.1 -c unix_socket_directories="
+    _as_owner("pg_ctl", verb, "-D", data, "-mimmediate", "-l", f"{data}.log", "-o", options)
+
+
+@contextmanager
+def postgresql_pair() -> Iterator[dict[str, Any]]:
+    """A "source" and its "standby", with a login that may only make a schema."""
+    with ExitStack() as running:
+        folder = Path(running.enter_context(tempfile.TemporaryDirectory()))
+        if os.getuid() == 0:
+            shutil.chown(folder, "nobody")
+        nodes = {
+            name: {"address": address, "data_dir": str(folder / name), "side": "", "role": ""}
+            for name, address in zip(("source", "standby"), free_addresses(running, 2))
+        }
+        source, standby = nodes.values()
+        _as_owner("initdb", "-Upostgres", "-Atrust", "--no-sync", source["data_dir"])
+        pg_ctl(source, "start")
+        running.callback(pg_ctl, source, "stop")
+        own_psql(source, "CREATE ROLE tenant LOGIN; GRANT CREATE ON DATABASE postgres TO tenant")
+        url = f"postgresql://postgres@{source['address']}"
+        _as_owner("pg_basebackup", "-d", url, "-R", "-cfast", "-N", "-D", standby["data_dir"])
+        pg_ctl(standby, "start")
+        running.callback(pg_ctl, standby, "stop")
         yield nodes
 
 

@@ -58,6 +58,12 @@ def psql(member: Any, *queries: str, seconds: int = COMMAND_SECONDS) -> list[str
     ).split()
 
 
+def own_psql(server: Any, query: str) -> list[str]:
+    """As the superuser of a server that the check has started."""
+    words = "psql", "-XAtqF,", f"postgresql://postgres@{server['address']}", "-c", query
+    return subprocess.check_output(words, text=True, timeout=COMMAND_SECONDS).split()
+
+
 def postgresql_write(member: Any, statement: str) -> int:
     """Returns the LSN of the commit, as pg_waldump gives it."""
     now = "SELECT pg_current_wal_flush_lsn()"
@@ -126,9 +132,8 @@ def _mysql(member: Any, query: str) -> list[str]:
 def balances(kind: str, member: Any, query: str) -> list[str]:
     """A line "ACCOUNT,BALANCE" for each account of that member; none if it does not answer."""
     try:
-        if "broker" in member:
-            words = "psql", "-XAtF,", f"postgresql://postgres@{member['address']}", "-c", query
-            return subprocess.check_output(words, text=True, timeout=COMMAND_SECONDS).split()
+        if "broker" in member or kind == "sql":
+            return own_psql(member, query)
         if kind in ("postgresql", "mysql", "mariadb"):
             lines = (psql if kind == "postgresql" else _mysql)(member, query)
             return [line.removesuffix(".00") for line in lines]

@@ -5,7 +5,8 @@ Each line is the time in milliseconds, then one of:
     disk FILE LENGTH        the length of a log node's segment, seen before the next batch left
     sent BATCH WRITES...    for each transaction: key,expected,value,key,... with %XX escapes,
                             and + before the key of a chained write. A call of a ledger's
-                            function comes first, as =id,from,to,amount,fee account,fee
+                            function comes first, as =id,from,to,amount,fee account,fee or as
+                            =id,function,account:account...,amount:amount...,0,0
     total COPY ASKED_AT ACCOUNTS SUM            what the store itself added up
     told BATCH STATUS:VERSION:MILLIS...         with the time at which the adapter had each answer
     CALL COPY RESULT AFTER VERSION FROM TO ODD_PAGES ACCOUNTS WEIGHTED_SUM
@@ -32,13 +33,21 @@ LATE_SECONDS = 10  # far beyond the 3 s for which a client waits
 _BATCH_LINE = re.compile(rb"^(\d+) (sent|told) (\d+) ?(.*)\n", re.MULTILINE)
 
 
+class Row(NamedTuple):
+    """None is no row. One that is to stay as expected is only read."""
+
+    key: int
+    expected: int | None
+    new: int | None
+
+
 @dataclass(slots=True)
 class Sent:
     """A transfer or a fence, as it left for the store, and the answer."""
 
     id: str
     intent: tuple[int, ...]  # from, to, amount; in a fence: what its slot had reached, a turn, 0
-    rows: tuple[int, ...]  # key, expected and new balance of the debit, the credit and any fee
+    rows: tuple[Row, ...]  # of accounts and holds
     logged: tuple[int, ...] | None  # the intent of that id on the log's disks
     disks: int  # how many log nodes had written it before it left
     floor: int  # the highest version that its process had been told by then
@@ -55,15 +64,20 @@ class Sent:
 
     @property
     def moved(self) -> int:
+        if self.extras.further:
+            return sum(change for change in self.legs.values() if change > 0)
         return self.intent[2] + self.extras.fee
 
     @property
     def legs(self) -> dict[int, int]:
         """By how much it must change each account."""
-        (source, target, amount), (collector, fee, _) = self.intent, self.extras
+        (source, target, amount), (collector, fee, _, further) = self.intent, self.extras
         legs = {source: -amount - fee, target: amount}
         if fee:
             legs[collector] = legs.get(collector, 0) + fee
+        for account, change in further:
+            legs[account] = legs.get(account, 0) + change
+            legs[source] -= change
         return legs
 
     @property
@@ -173,31 +187,47 @@ def named_by(slot: int, receipt: str) -> str | None:
     return transfer_id(slot % RECEIPTS >> SLOT_BITS, int(sequence)) if is_transfer else None
 
 
+def _row(key: str, expected: str, new: str) -> Row:
+    return Row(int(key), int(expected) if expected else None, int(new) if new else None)
+
+
+def _extras(words: list[str]) -> Extras:
+    """What a receipt has after its amount."""
+    numbers = [*map(int, words)]
+    if len(words) > 1 and words[1][0] in "+-":
+        return Extras(further=tuple(zip(numbers[::2], numbers[1::2], strict=True)))
+    return Extras(back=numbers[0]) if len(words) == 1 else Extras(*numbers)
+
+
+def _is_chained(text: str) -> bool:
+    return text.startswith("+") or ",+" in text
+
+
 def _transaction(text: str, disks: Disks, floor: int, at: float) -> Sent | str:
     """The last write is the receipt, "SEQUENCE FROM TO AMOUNT", in a slot of its stream.
 
-    Of a marker only its text is kept, and only if it is a heartbeat.
+    Of a marker only its text is kept, and only if it is a heartbeat. A hold that is inserted and
+    deleted before the load has no receipt, and counts as a marker.
     """
     *rows, key, before, receipt = text.split(",")
-    if int(key) >= MARKERS and not rows:
+    if int(key) < RECEIPTS or (int(key) >= MARKERS and not rows):
         return receipt if int(key) == MARKERS else ""
     stream = (int(key) - RECEIPTS) >> SLOT_BITS
-    sequence, *intent = map(int, receipt.split("%20"))
-    more = intent[3:]
+    sequence, *intent = map(int, words := receipt.split("%20"))
     payment = (rows[0][1:], *rows[1:]) if text.startswith("=") else ()
     intents = disks.log.intents.get(stream, [])
     logged = intents[sequence] if sequence < len(intents) else None
     return Sent(
         transfer_id(stream, sequence),
         tuple(intent[:3]),
-        () if payment else tuple(map(int, rows)),
+        () if payment else tuple(map(_row, rows[::3], rows[1::3], rows[2::3])),
         logged[:3] if logged else None,
         disks.holders(stream, logged.end) if logged else 0,
         floor,
         (int(key), before, receipt),
-        "+" in text,
+        _is_chained(text),
         at,
-        extras=Extras(back=more[0]) if len(more) == 1 else Extras(*more),
+        extras=_extras(words[4:]),
         logged_extras=logged.extras if logged else Extras(),
         payment=payment,
     )
@@ -212,7 +242,8 @@ def _loose_links(batch: list[str]) -> Iterator[str]:
             earlier = last_two.get(int(key), ())
             if key.startswith("+") and expected not in earlier:
                 yield f"a chained write expects neither of the last two writes to its row: {text}"
-            last_two[int(key)] = (*earlier[-1:], value)
+            if value != expected:
+                last_two[int(key)] = (*earlier[-1:], value)
 
 
 def _transfers_and_fences(batch: list[Sent | str]) -> list[Sent]:
@@ -233,7 +264,7 @@ def _read_life(file: Path, log: Log, record: Record) -> None:
         elif event == "sent":
             sent_at[name] = int(millis) / 1000
             waiting[name] = [_transaction(word, disks, floor, sent_at[name]) for word in words]
-            if "+" in line:
+            if any(map(_is_chained, words)):
                 record.loose_links += _loose_links(words)
             for sent in _transfers_and_fences(waiting[name]):
                 (record.transfers if sent.rows or sent.payment else record.fences).append(sent)

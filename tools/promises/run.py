@@ -5,6 +5,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any, Callable, Iterable, NamedTuple
 
+import operations
 import own_logs
 import truth
 from model import Bank
@@ -24,11 +25,16 @@ class Listed(NamedTuple):
     intent: tuple[int, ...]
     outcome: str
     version: int
+    further: tuple[tuple[int, int], ...]
+
+    def describes(self, sent: Sent) -> bool:
+        return (self.intent, self.further) == (sent.intent, sent.extras.further)
 
 
 def listed(line: dict[str, Any]) -> Listed:
     intent = line["from"], line["to"], line["amount"]
-    return Listed(intent, line["outcome"], int(line["version"] or 0))
+    further = tuple((leg["account"], leg["by"]) for leg in line.get("further_legs") or ())
+    return Listed(intent, line["outcome"], int(line["version"] or 0), further)
 
 
 class Run:
@@ -61,6 +67,7 @@ class Run:
         self.loss = truth.undone(self.record, self.own_logs)
         if first := self.first_in_own_log:
             self.observed.kept_version = self.position(first) - 1
+        if self.loss.transfers:
             # The loss shows once the store answers again.
             last = max(sent.told_at for sent in self.loss.transfers)
             later = (one.told_at for one in self.record.acknowledged if one.told_at > last)
@@ -71,6 +78,8 @@ class Run:
         """The transfers that the store undid, or that the scenario's ledger gets wrong."""
         if self.scenario.in_own_log == "undone":
             return self.loss.transfers
+        if self.scenario.in_own_log == "skews":
+            return self.over_the_limit
         repeats = self.scenario.in_own_log == "repeats"
         return [
             sent
@@ -78,6 +87,12 @@ class Run:
             if sent.id in self.own_places and sent.sequence - sent.extras.back >= LATE
             if (sent.extras.back if repeats else sent.intent[2] == 3)
         ]
+
+    @cached_property
+    def over_the_limit(self) -> list[Sent]:
+        """Holds that were placed while their partners existed, in the order of the positions."""
+        in_order = sorted(self.placed_commits, key=lambda commit: commit[0])
+        return operations.over_the_limit((sent for _, sent in in_order), self.accounts)
 
     @cached_property
     def first_in_own_log(self) -> Sent | None:
@@ -104,7 +119,7 @@ class Run:
         """Of all accounts, under load."""
         began = min((sent.sent_at for sent in self.record.transfers), default=FOREVER)
         whole = (
-            t for t in self.record.totals if t.asked_at > began and t.accounts == self.accounts
+            t for t in self.record.totals if t.asked_at > began and t.accounts >= self.accounts
         )
         return sorted(one for one in whole if one.sum != self.scenario.setting("bank.total"))
 
@@ -114,7 +129,9 @@ class Run:
             copies = () if wrong.copy == "null" else (wrong.copy,)
             return [Strike("wrong-total", copies, None, wrong.told_at, False)]
         if (first := self.first_in_own_log) and not self.lost:
-            return [Strike("ledger", MEMBERS, self.position(first), first.sent_at, True)]
+            return [
+                Strike("ledger", self.scenario.copies, self.position(first), first.sent_at, True)
+            ]
         return []
 
     def _went_back(self) -> list[Strike]:
@@ -163,7 +180,8 @@ class Run:
     def position(self, sent: Sent) -> int:
         """Where a committed transfer is, or 0 if nobody has said."""
         in_log = self.history[sent.id].version if sent.id in self.history else 0
-        own = self.own_places[sent.id].version if sent.id in self.own_places else 0
+        in_own_log = sent.id in self.own_places and not self.scenario.journal
+        own = self.own_places[sent.id].version if in_own_log else 0
         return sent.version or in_log or self._applied.get(sent.id, own)
 
     @cached_property
@@ -206,7 +224,11 @@ class Run:
             for answer in self.record.late_answers
             for sent in answer.transfers
             if sent.status in outcomes
-            and (sent.id, Listed(sent.intent, outcomes[sent.status], sent.version)) in shown
+            and (
+                sent.id,
+                Listed(sent.intent, outcomes[sent.status], sent.version, sent.extras.further),
+            )
+            in shown
         }
 
     @cached_property
@@ -242,10 +264,14 @@ class Run:
         return [(at, one) for at, one in self.commits if at and self.before_the_loss(one.sent_at)]
 
     def bank(self, cuts: Iterable[int] = ()) -> Bank:
-        return Bank(self.accounts, self.scenario.setting("bank.total"), self.placed_commits, cuts)
+        return self._opened(self.placed_commits, cuts)
+
+    def _opened(self, commits: list[tuple[int, Sent]], cuts: Iterable[int]) -> Bank:
+        total = self.scenario.setting("bank.total")
+        return Bank(self.accounts, self.scenario.escrows, total, commits, cuts)
 
     def final_bank(self, cuts: Iterable[int] = ()) -> Bank:
         """After every commit, in whatever order."""
-        bank = Bank(self.accounts, self.scenario.setting("bank.total"), self.commits, cuts)
+        bank = self._opened(self.commits, cuts)
         bank.advance(FOREVER)
         return bank

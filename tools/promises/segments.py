@@ -24,6 +24,7 @@ class Extras(NamedTuple):
     fee_account: int = 0
     fee: int = 0
     back: int = 0  # in a repeat, the distance to its original
+    further: tuple[tuple[int, int], ...] = ()  # each further leg's account and change
 
 
 class Intent(NamedTuple):
@@ -62,6 +63,10 @@ class Numbers:
             if byte < 0x80:
                 return number
             shift += 7
+
+    def signed(self) -> int:
+        half, is_negative = divmod(self.next(), 2)
+        return -half - 1 if is_negative else half
 
     def skip(self, count: int) -> None:
         for _ in range(count):
@@ -107,7 +112,9 @@ def _intent(numbers: Numbers) -> Intent:
         amount, account, fee, back = (numbers.next() for _ in range(4))
         extras = Extras(account if fee else 0, fee, back)
         if not fee and not back:
-            numbers.skip(2 * account)  # the further legs, which no scenario draws
+            extras = Extras(
+                further=tuple((numbers.next(), numbers.signed()) for _ in range(account))
+            )
     return Intent(source, target, amount, extras, numbers.at)
 
 

@@ -3,7 +3,8 @@
 python3 tools/promises --short --out DIR
 python3 tools/promises/test_doctored.py DIR
 
-With --managed for --short, and after DIR, it does so for the checks that only those runs meet.
+With --managed, --operations or --warm for --short, and after DIR, it does so for the checks that
+only those runs meet.
 """
 
 import json
@@ -19,8 +20,10 @@ from unittest import mock
 
 import truth
 from checks import CHECKS
+from checks.operations import rules_of_operations
 from checks.recovery import gaps_between_transfers
 from observed import Observed
+from operations import ended
 from record import MARKERS, Acknowledgement, Record, Sent
 from run import COPIES, Run
 from scenarios import SHORT, Scenario, named, steps
@@ -307,6 +310,11 @@ class Loss(Doctored):
         self.put(REPORT, "verdict", "pass")
         self.breaks("lost", "a pass, with")
 
+    def test_payment_left_out_of_a_whole_list(self) -> None:
+        self.put(REPORT, "lost_payments", {"shortfall": None})
+        (self.folder / "lost.csv").write_text("id,amount\n")
+        self.breaks("lost", "lost.csv is called whole")
+
     def test_collect_that_drops_the_finding(self) -> None:
         self.put(OBSERVED, "collected.report.violations", [])
         self.breaks("collect", "collect says")
@@ -408,6 +416,60 @@ class FailedCheck(Doctored):
         self.breaks("3", "the fault is put after")
 
 
+class Operations(Doctored):
+    (scenario,) = named("ops-thirds")
+
+    def test_further_leg_that_was_not_logged(self) -> None:
+        self.edit(CALLS, r"%20\+2(?= |$)", "%20+3")
+        self.breaks("1", "was logged as")
+        self.breaks("1", "but wrote")
+
+    def test_further_leg_missing_from_history(self) -> None:
+        self.edit(HISTORY, r'"further_legs":\[[^]]*]', '"further_legs":[]')
+        self.breaks("1", "history has")
+
+    def test_money_that_changes_its_currency(self) -> None:
+        self.scenario = replace(self.scenario, plan=self.scenario.plan | {"bank.currencies": 2})
+        self.breaks("ops", "changes a currency's total")
+
+    def test_placing_that_forgets_its_partner(self) -> None:
+        for file in self.folder.glob(CALLS):
+            file.write_text(re.sub(r",5\d{3},,,", ",", file.read_text(), count=3))
+        self.breaks("ops", "and another placing")
+
+    def test_holds_whose_ends_did_not_commit(self) -> None:
+        run = Run(self.scenario, self.folder)
+        run.commits = [(at, sent) for at, sent in run.commits if not ended(sent, run.accounts)]
+        said = "\n".join(rules_of_operations(run))
+        for words in "times more than it ended", "while its partner existed", "no void committed":
+            self.assertIn(words, said)
+
+
+class WriteSkew(Doctored):
+    (scenario,) = named("ops-postgresql-write-skew")
+
+    def test_first_hold_named_in_place_of_the_second(self) -> None:
+        shown = self.honest.report["violations"][0]["transfers"]
+        self.put(REPORT, "violations.0.first_bad_commit", min(one["version"] for one in shown))
+        self.breaks("3", "is named")
+
+
+class WarmSeed(Doctored):
+    scenario = named("warm-reference")[0].seeds[2]
+
+    def test_verdict_of_the_seed_before(self) -> None:
+        self.put(OBSERVED, "campaign.results.2.verdict", "fail")
+        self.breaks("seed", "the campaign has")
+
+    def test_failure_that_later_seeds_hide(self) -> None:
+        self.put(OBSERVED, "campaign.status", 0)
+        self.breaks("seed", "the campaign exits 0")
+
+    def test_nodes_that_started_cold(self) -> None:
+        self.put(OBSERVED, "warm_nodes", [])
+        self.breaks("tried", "had served the seed before")
+
+
 class InFlightAtTheBackup(unittest.TestCase):
     """A transfer with no answer left at time 1. After the backup at 2, a fence found it."""
 
@@ -430,5 +492,9 @@ class InFlightAtTheBackup(unittest.TestCase):
 
 if __name__ == "__main__":
     short = "Pass", "Fail", "Loss", "InFlightAtTheBackup"
-    managed = "Outages", "OwnLedger", "Undone", "FailedCheck"
-    unittest.main(argv=[sys.argv[0], *(managed if "--managed" in sys.argv else short)])
+    others = {
+        "--managed": ("Outages", "OwnLedger", "Undone", "FailedCheck"),
+        "--operations": ("Operations", "WriteSkew"),
+        "--warm": ("WarmSeed",),
+    }
+    unittest.main(argv=[sys.argv[0], *others.get(sys.argv[-1], short)])

@@ -6,10 +6,12 @@ from run import Run
 
 from .ending import collected_alike, ends_cleanly, exercised, right_verdict
 from .findings import loss_counted, named_in_time, reproducible
+from .operations import rules_of_operations
 from .own_word import borne_out_by_own_log, totals_heeded
 from .pace import only_the_rate_falls
 from .reads import copies_match_model, no_blind_pass, one_version, reading_told_truly
 from .recovery import outages_told_truly
+from .seeds import seed_judged_alone
 from .transfers import nothing_lost, recorded_first, unknowns_settled
 
 # The column's heading, the promise, and its check.
@@ -22,6 +24,7 @@ CHECKS: list[tuple[str, str, Callable[[Run], Iterator[str]]]] = [
     ("6", "an unknown outcome is no false alarm and no hidden loss", unknowns_settled),
     ("saved", "no acknowledged commit is lost, in a failover or otherwise", nothing_lost),
     ("lost", "what the store lost is counted exactly, and never passes", loss_counted),
+    ("ops", "currencies, holds and limits keep their rules", rules_of_operations),
     ("reads", "the report tells truly how long a copy went unread", reading_told_truly),
     ("copies", "every copy answers rightly, also on an old or empty disk", copies_match_model),
     ("sum", "the store's own total is asked for, and heeded", totals_heeded),
@@ -29,6 +32,7 @@ CHECKS: list[tuple[str, str, Callable[[Run], Iterator[str]]]] = [
     ("outage", "outages and objectives are right to half a second", outages_told_truly),
     ("verdict", "faults cost time, never the right verdict", right_verdict),
     ("collect", "collect gives the run's verdict from its folder", collected_alike),
+    ("seed", "a campaign gives each seed the verdict of its own run", seed_judged_alone),
     ("pace", "too much load lowers the rate, and nothing else", only_the_rate_falls),
     ("ends", "the run ends by itself and leaves no process", ends_cleanly),
     ("tried", "the scenario's faults and bugs really happened", exercised),

@@ -85,10 +85,12 @@ def exercised(run: Run) -> Iterator[str]:
             yield "no read was given a wrong row"
     if scenario.needs_unknowns and all(one.status != "UNKNOWN" for one in run.record.transfers):
         yield "no outcome was unknown"
-    if "load.fee" in scenario.plan and not any(sent.extras.fee for _, sent in run.commits):
+    if scenario.plan.get("load.fee") and not any(sent.extras.fee for _, sent in run.commits):
         yield "no fee was paid"
     if "load.repeat" in scenario.plan and not any(sent.extras.back for _, sent in run.commits):
         yield "no repeat committed"
+    if scenario.seed > 1 and len(run.observed.warm_nodes) < 2:
+        yield f"only {run.observed.warm_nodes} had served the seed before"
     if scenario.needs_chains and not any(sent.chained for _, sent in run.commits):
         yield "no chained transfer committed"
     if scenario.needs_late_answer and not _answered_late(run):

@@ -1,5 +1,6 @@
 """The finding against the fault that there really was."""
 
+import csv
 import re
 from typing import Any, Iterator
 
@@ -53,11 +54,15 @@ def named_in_time(run: Run) -> Iterator[str]:
             yield f"it was visible at {strike.visible_at:.3f}, and {what} at {claimed}"
     if strike.commit:
         yield from _not_called_verified(run, strike.commit, violation["copies"])
-    if strike.bug == "lost-update" and strike.commit and run.known_through >= strike.commit:
+    if (
+        strike.bug in ("lost-update", "write-skew")
+        and strike.commit
+        and run.known_through >= strike.commit
+    ):
         bank = run.bank()
         bank.advance(strike.commit)
         if [version for version, _ in bank.stale] != [strike.commit]:
-            yield f"the record does not show {commit} as the first lost update"
+            yield f"the record does not show {commit} as the first {strike.bug.replace('-', ' ')}"
 
 
 def _says_how_long(millis: int, text: str) -> Iterator[str]:
@@ -114,6 +119,20 @@ def loss_counted(run: Run) -> Iterator[str]:
         may_be_lost = run.lost | {sent.id for sent in run.loss.in_flight}
         if strays := {line["id"] for line in violation["transfers"]} - may_be_lost:
             yield f"the finding shows {strays}, which the store had not acknowledged and lost"
+    yield from _each_payment_listed(run)
+
+
+def _each_payment_listed(run: Run) -> Iterator[str]:
+    """Only of a list that the report calls whole."""
+    said = run.report["lost_payments"]
+    if not said or said["shortfall"]:
+        return
+    with (run.folder / "lost.csv").open() as file:
+        amounts = {line["id"]: int(line["amount"]) for line in csv.DictReader(file)}
+    due = {sent.id: sent.moved for sent in run.loss.transfers}
+    due |= {sent.id: sent.moved for sent in run.loss.in_flight if sent.id in amounts}
+    if odd := sorted(amounts.items() ^ due.items()):
+        yield f"lost.csv is called whole, and differs from the record in {odd[:5]}"
 
 
 def reproducible(run: Run) -> Iterator[str]:
@@ -129,5 +148,5 @@ def reproducible(run: Run) -> Iterator[str]:
         if replay["status"] == 1 and not replay["same_when_rearranged"]:
             yield f"replay of {violation['evidence']} depends on order, or on a copy's name"
         for shown in violation["transfers"]:
-            if shown["id"] not in sent or sent[shown["id"]].intent != listed(shown).intent:
+            if shown["id"] not in sent or not listed(shown).describes(sent[shown["id"]]):
                 yield f"the violation shows {shown}, which no client sent"

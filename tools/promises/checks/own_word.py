@@ -26,7 +26,7 @@ def borne_out_by_own_log(run: Run) -> Iterator[str]:
             if not shown or not shown <= {sent.id for sent in run.spoiled}:
                 yield f"the failed check shows {sorted(shown)}, and not only spoiled payments"
         elif violation["first_bad_commit"]:
-            if place and violation["commit_label"] != place.label:
+            if place and not run.scenario.journal and violation["commit_label"] != place.label:
                 yield f"{violation['commit_label']} is named, and the store's log has {place.label}"
             if first.id not in shown:
                 yield f"the finding shows {sorted(shown)}, and the store's log has {first.id} first"

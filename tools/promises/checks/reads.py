@@ -140,6 +140,9 @@ def reading_told_truly(run: Run) -> Iterator[str]:
         longest = _longest_unprobed(run, copy, start, end)
         if longest > claimed + UNREAD_SLACK_SECONDS:
             yield f"{copy} went unread for {longest:.1f} s, and the report says {claimed:.1f} s"
+        own = run.report["reads"]["unread_millis_by_copy"].get(copy, claimed * 1000) / 1000
+        if run.scenario.times_outages and longest > own + UNREAD_SLACK_SECONDS:
+            yield f"{copy} went unread for {longest:.1f} s, and its own figure is {own:.1f} s"
     # With one shard, a copy that answers at all can be read in every partition.
     if "store.shards" not in run.scenario.plan and not run.scenario.alone:
         end = instant(run.report["updated_at"])

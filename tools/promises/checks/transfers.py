@@ -1,8 +1,10 @@
 """What became of each transfer: recorded first, settled rightly, and never lost."""
 
 from collections import Counter
+from dataclasses import replace
 from typing import Iterator
 
+import operations
 from record import RECEIPTS, SLOT_BITS, Sent, transfer_id
 from run import Run
 
@@ -23,7 +25,7 @@ def recorded_first(run: Run) -> Iterator[str]:
         if sent.id not in run.history:
             if not run.scenario.loses_records:
                 yield f"{sent.id} was sent, and is not in history"
-        elif run.history[sent.id].intent != sent.intent:
+        elif not run.history[sent.id].describes(sent):
             yield f"{sent.id} was sent as {sent.intent}; history has {run.history[sent.id]}"
     for name, line in run.history.items():
         if line.outcome == "committed" and name not in seen:
@@ -33,10 +35,10 @@ def recorded_first(run: Run) -> Iterator[str]:
 
 
 def _writes_as_meant(sent: Sent) -> Iterator[str]:
-    writes = zip(sent.rows[::3], sent.rows[1::3], sent.rows[2::3])
-    if [(key, new - old) for key, old, new in writes] != [*sent.legs.items()]:
+    writes = [(key, (new or 0) - (old or 0)) for key, old, new in sent.rows if new != old]
+    if writes != [*sent.legs.items()]:
         yield f"{sent.id} is {sent.intent}, but wrote {sent.rows}"
-    if sent.rows[2] < 0:
+    if any((row.new or 0) < 0 for row in sent.rows):
         yield f"{sent.id} overdraws its account"
 
 
@@ -46,7 +48,11 @@ def _pays_as_meant(run: Run, sent: Sent) -> Iterator[str]:
     if sent.logged:
         meant = run.log.intents[stream][sequence]
         due = (transfer_id(stream, sequence), *map(str, meant[:3] + meant.extras[:2]))
-        if sent.payment != due:
+        if not sent.payment[1].isdigit():
+            legs = replace(sent, intent=meant[:3], extras=meant.extras).legs
+            if sent.payment[0] != due[0] or not operations.asks_for(sent, legs, run.accounts):
+                yield f"{sent.id} calls the function with {sent.payment}, and is {legs}"
+        elif sent.payment != due:
             yield f"{sent.id} calls the function with {sent.payment}, and not {due}"
 
 

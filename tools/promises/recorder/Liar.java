@@ -46,7 +46,7 @@ import java.util.stream.IntStream;
  *
  * <p>After {@code lie/total.COPY}, one of that copy's own totals is one too high.
  *
- * <p>While there is a file {@code lie/hold}, the history of replica-2 is late. That is legal, and
+ * <p>While there is a file {@code lie/hold.COPY}, that copy's history is late. That is legal, and
  * holds the closing open on a store that has no follower to pause.
  */
 final class Liar extends ForwardingStore {
@@ -158,7 +158,7 @@ final class Liar extends ForwardingStore {
   }
 
   private CompletableFuture<Void> released(String copy) {
-    if (!copy.equals("replica-2") || !new File(lies, "hold").exists()) {
+    if (!new File(lies, "hold." + copy).exists()) {
       return CompletableFuture.completedFuture(null);
     }
     return new CompletableFuture<String>()

@@ -7,6 +7,7 @@ import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.LedgerCall;
 import io.ledgerwatch.api.OwnTotal;
 import io.ledgerwatch.api.Payment;
 import io.ledgerwatch.api.RowHistory;
@@ -16,6 +17,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.Values;
+import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -25,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Writes down what one process asks of the store and what it gets back, a line for each event. A
@@ -32,13 +35,13 @@ import java.util.function.Consumer;
  * {@code record.py} describes the lines.
  */
 final class Recorded extends ForwardingStore {
-  private final FileOutputStream out;
+  private final File file;
   private final LogDisks disks;
   private final AtomicLong batches = new AtomicLong();
 
-  Recorded(Store store, FileOutputStream out, LogDisks disks) {
+  Recorded(Store store, File file, LogDisks disks) {
     super(store);
-    this.out = out;
+    this.file = file;
     this.disks = disks;
   }
 
@@ -197,8 +200,8 @@ final class Recorded extends ForwardingStore {
       char separator = ' ';
       if (!batch.payments().isEmpty()) {
         Payment paid = batch.payments().get(i);
-        line.append(" =" + paid.id() + "," + paid.source() + "," + paid.target());
-        line.append("," + paid.amount() + "," + paid.feeAccount() + "," + paid.fee());
+        line.append(" =" + paid.id() + "," + arguments(paid));
+        line.append("," + paid.feeAccount() + "," + paid.fee());
         separator = ',';
       }
       for (int write = batch.firstWrite(i); write < batch.endWrite(i); write++) {
@@ -213,6 +216,17 @@ final class Recorded extends ForwardingStore {
     return line.toString();
   }
 
+  private static String arguments(Payment paid) {
+    LedgerCall call = paid.call();
+    return call == null
+        ? paid.source() + "," + paid.target() + "," + paid.amount()
+        : call.function().label() + "," + joined(call.accounts()) + "," + joined(call.amounts());
+  }
+
+  private static String joined(List<Long> numbers) {
+    return numbers.stream().map(String::valueOf).collect(Collectors.joining(":"));
+  }
+
   private static void escape(Values values, int i, StringBuilder line) {
     for (int at = values.offset(i), end = at + values.length(i); at < end; at++) {
       byte next = values.array()[at];
@@ -224,8 +238,9 @@ final class Recorded extends ForwardingStore {
     }
   }
 
+  /** The file does not stay open, since a process with an open file serves no further seed. */
   private synchronized void write(String event) {
-    try {
+    try (FileOutputStream out = new FileOutputStream(file, true)) {
       String line = System.currentTimeMillis() + " " + event + "\n";
       out.write(line.getBytes(StandardCharsets.ISO_8859_1));
     } catch (IOException e) {

@@ -8,22 +8,26 @@ from .drawing import drawn
 from .failures import FAILURES, crash
 from .going_back import GOING_BACK
 from .hot import HOT
+from .journal import JOURNAL
 from .managed import MANAGED
 from .moments import MOMENTS
+from .operations import OPERATIONS
 from .operators import OPERATORS
 from .overload import OVERLOAD
 from .reading import READING
 from .real import REAL
 from .shape import BASE, LATE, MEMBERS, Scenario, Step, steps
 from .waking import WAKING
+from .warm import WARM
 from .witnesses import WITNESSES
 
 __all__ = ["ALL", "BASE", "LATE", "MANAGED", "MEMBERS", "QUICK", "SHORT"]
+__all__ += ["JOURNAL", "OPERATIONS", "WARM"]
 __all__ += ["Scenario", "Step", "crash", "drawn", "named", "steps"]
 
 ALL = [*HOT, *MOMENTS, *WAKING, *DISKS, *COMBINED, *CLEAN, *LOSSES, *BUGS, *PLAIN]
 ALL += [*FAILURES, *WITNESSES, *READING, *REAL, *OPERATORS, *GOING_BACK, *CELLS, *MANAGED]
-ALL += [FULL_LOAD, *OVERLOAD]
+ALL += [*OPERATIONS, *JOURNAL, *WARM, FULL_LOAD, *OVERLOAD]
 
 
 def named(names: str) -> list[Scenario]:

@@ -6,12 +6,12 @@ from .shape import LATE, MEMBERS, Scenario, bug, fault, steps
 
 _THIRD = {"target": "harness", "share": "1/3", "after": "previous", "at": "1s", "for": "4s"}
 _LIGHT = {"load.rate": 100, "load.skew": 0.6, "harness.worker_nodes": 3}
-_SEMI_SYNC = {"store.kind": "mysql", "store.options.replication": "semi-sync"}
+SEMI_SYNC = {"store.kind": "mysql", "store.options.replication": "semi-sync"}
 _GROUP = {"store.kind": "mysql", "store.options.replication": "group"}
-_ASYNC = {"store.kind": "mysql", "store.options.replication": "async"}
-_MARIADB = {"store.kind": "mariadb"}
-_POSTGRESQL = {"store.kind": "postgresql", "store.options.subscriber": "none"}
-_PATRONI = _POSTGRESQL | {"store.options.manager": "patroni", "store.options.ttl": "12s"}
+ASYNC = {"store.kind": "mysql", "store.options.replication": "async"}
+MARIADB = {"store.kind": "mariadb"}
+POSTGRESQL = {"store.kind": "postgresql", "store.options.subscriber": "none"}
+_PATRONI = POSTGRESQL | {"store.options.manager": "patroni", "store.options.ttl": "12s"}
 _SHARDS = {"store.kind": "mongodb", "store.options.shards": 2, "load.rate": 50}
 _GROUPS = {"store.commit_groups": 3, "load.rate": 1_000}
 _TOPIC = {"store.kind": "postgresql", "store.options.downstream": "dbz_publication"}
@@ -35,17 +35,15 @@ _POOLED = {"store.options.pooler": "pgbouncer"}
 _A_THIRD_FAILS = "1 kill leader log-2; 0 stop worker-1; 3 resume worker-1"
 
 
-def _deposed(action: str, target: str = "store-leader") -> dict[str, str]:
+def deposed(action: str, target: str = "store-leader") -> dict[str, str]:
     return fault(2, action, target, 90, after="ready", until="leader-changed")
 
 
-def _then(action: str, target: str, lasts: int = 2, **more: str) -> dict[str, str]:
+def then(action: str, target: str, lasts: int = 2, **more: str) -> dict[str, str]:
     return fault(2, action, target, lasts, after="ready", **more)
 
 
-def _sound(
-    name: str, plan: dict[str, Any], *faults: Any, script: str = "", **more: Any
-) -> Scenario:
+def sound(name: str, plan: dict[str, Any], *faults: Any, script: str = "", **more: Any) -> Scenario:
     """A third of the harness fails a second into each fault, and every fifth reply is lost."""
     thirds = ({**_THIRD, "action": action} for action in ("kill", "partition", "pause") * 2)
     both = [one for pair in zip(faults, thirds) for one in pair]
@@ -60,38 +58,38 @@ def _sound(
     )
 
 
-def _unsound(name: str, plan: dict[str, Any], kind: str, script: str = "", **more: Any) -> Scenario:
+def unsound(name: str, plan: dict[str, Any], kind: str, script: str = "", **more: Any) -> Scenario:
     plan = _LIGHT | {"duration": 30} | plan
     return Scenario(name, "fail", plan, steps(_A_THIRD_FAILS + script), kind=kind, **more)
 
 
-def _loses(name: str, plan: dict[str, Any], *faults: Any, script: str = "") -> Scenario:
-    return _unsound(name, plan | {"faults": [*faults]}, "lost-history", script, in_own_log="undone")
+def loses(name: str, plan: dict[str, Any], *faults: Any, script: str = "") -> Scenario:
+    return unsound(name, plan | {"faults": [*faults]}, "lost-history", script, in_own_log="undone")
 
 
 def _mistaken(name: str, kind: str, spoils: str, right: str, wrong: str) -> Scenario:
     wrong = wrong.format(late=f"split_part(id, '-', 3)::int >= {LATE}")
-    plan = _POSTGRESQL | _LEDGER | _POOLED | {"faults": [fault(1, "kill", "member-3", 1)]}
-    return _unsound(name, plan, kind, in_own_log=spoils, ledger=("bank.sql", right, wrong))
+    plan = POSTGRESQL | _LEDGER | _POOLED | {"faults": [fault(1, "kill", "member-3", 1)]}
+    return unsound(name, plan, kind, in_own_log=spoils, ledger=("bank.sql", right, wrong))
 
 
-_WIPED = _then("wipe", "store-standby", 1, share="1/2")
-_ELECTIONS = _deposed("kill"), _deposed("isolate"), _WIPED
-_CUT_OFF = fault(6, "isolate", "store-leader", 90, until="leader-changed")
+_WIPED = then("wipe", "store-standby", 1, share="1/2")
+ELECTIONS = deposed("kill"), deposed("isolate"), _WIPED
+CUT_OFF = fault(6, "isolate", "store-leader", 90, until="leader-changed")
 _ONE_WRONG_TOTAL = "; 1 lie total.replica-1"
 
 _MYSQL = [
-    _sound("mysql-semi-sync", _SEMI_SYNC | {"objectives.max_outage": "1s"}, *_ELECTIONS),
-    _sound("mysql-group", _GROUP, *_ELECTIONS),
-    _sound("mariadb-semi-sync", _SEMI_SYNC | _MARIADB | _FEES, *_ELECTIONS),
-    _loses("mysql-async", _ASYNC, _CUT_OFF),
-    _loses("mariadb-async", _ASYNC | _MARIADB | _FEES, _CUT_OFF),
-    _unsound("mysql-wrong-total", _SEMI_SYNC, "wrong-read", _ONE_WRONG_TOTAL, sums_wrongly=True),
+    sound("mysql-semi-sync", SEMI_SYNC | {"objectives.max_outage": "1s"}, *ELECTIONS),
+    sound("mysql-group", _GROUP, *ELECTIONS),
+    sound("mariadb-semi-sync", SEMI_SYNC | MARIADB | _FEES, *ELECTIONS),
+    loses("mysql-async", ASYNC, CUT_OFF),
+    loses("mariadb-async", ASYNC | MARIADB | _FEES, CUT_OFF),
+    unsound("mysql-wrong-total", SEMI_SYNC, "wrong-read", _ONE_WRONG_TOTAL, sums_wrongly=True),
 ]
 
 _UNDER_PATRONI = [
-    _sound("patroni-synchronous", _PATRONI | {"objectives.max_outage": "60s"}, *_ELECTIONS),
-    _loses(
+    sound("patroni-synchronous", _PATRONI | {"objectives.max_outage": "60s"}, *ELECTIONS),
+    loses(
         "patroni-asynchronous",
         _PATRONI | {"store.options.synchronous_mode": False},
         fault(6, "isolate", "store-leader", 25),
@@ -100,22 +98,22 @@ _UNDER_PATRONI = [
 ]
 
 _SHARDED = [
-    _sound(
+    sound(
         "mongodb-sharded",
         _SHARDS,
         {"after": "ready", "at": "1s", "action": "move-chunk"},
-        _deposed("kill", "shard-leader"),
-        _then("kill", "router-2"),
+        deposed("kill", "shard-leader"),
+        then("kill", "router-2"),
         replaced=MEMBERS,
     ),
-    _loses(
+    loses(
         "mongodb-shard-w1",
         _SHARDS | {"store.options.write_concern": "1"},
         fault(6, "kill", "store-standby", 3),
         fault(2, "kill", "shard-leader", 60, after="previous", until="leader-changed"),
     ),
     # MongoDB's own bug: docs/mongodb-torn-snapshot.md.
-    _unsound(
+    unsound(
         "mongodb-torn-total",
         _SHARDS | {"store.options.total_in": "snapshot", "duration": 150, "bank.accounts": 1_000},
         "wrong-read",
@@ -124,16 +122,16 @@ _SHARDED = [
 ]
 
 _KAFKA = [
-    _sound(
+    sound(
         "kafka",
         _TOPIC | {"duration": 30},
-        _then("kill", "reader"),
-        _then("pause", "reader"),
-        _then("wipe", "reader"),
+        then("kill", "reader"),
+        then("pause", "reader"),
+        then("wipe", "reader"),
         script="; 4 do crash-connect pipeline; 10 do crash-broker pipeline",
         pipeline=True,
     ),
-    _unsound(
+    unsound(
         "kafka-record-dropped",
         _TOPIC,
         "missing-leg",
@@ -144,15 +142,15 @@ _KAFKA = [
 ]
 
 _OWN_LEDGER = [
-    _sound(
+    sound(
         "ledger-under-patroni",
         _PATRONI | _LEDGER | _POOLED,
-        _deposed("kill"),
+        deposed("kill"),
         {"after": "ready", "at": "2s", "action": "failover"},
-        _then("kill", "store-standby", share="1/2"),
+        then("kill", "store-standby", share="1/2"),
         ledger=("bank.sql", "", ""),
     ),
-    _sound("ledger-on-mysql", _SEMI_SYNC | _LEDGER, *_ELECTIONS, ledger=("mysql.sql", "", "")),
+    sound("ledger-on-mysql", SEMI_SYNC | _LEDGER, *ELECTIONS, ledger=("mysql.sql", "", "")),
     _mistaken(
         "ledger-loses-a-fee",
         "missing-leg",
@@ -177,16 +175,16 @@ _OWN_LEDGER = [
 ]
 
 _COMMIT_GROUPS = [
-    _sound(
+    sound(
         "commit-groups",
         _GROUPS | _FEES,
-        _then("kill", "store-leader"),
-        _then("partition", "commit", 3, share="1/3"),
-        _then("wipe", "commit-5"),
-        _then("kill", "commit", 1),
+        then("kill", "store-leader"),
+        then("partition", "commit", 3, share="1/3"),
+        then("wipe", "commit-5"),
+        then("kill", "commit", 1),
     ),
     *(
-        _unsound(
+        unsound(
             f"commit-groups-{name}",
             _GROUPS
             | {"bugs": [bug(name, 7)], "faults": [fault(2, "kill", "commit", 1, share="1/3")]},
@@ -198,7 +196,7 @@ _COMMIT_GROUPS = [
             ("torn-total", "wrong-read"),
         )
     ),
-    _unsound(
+    unsound(
         "commit-groups-restored",
         _GROUPS,
         "lost-history",

@@ -61,6 +61,7 @@ class Scenario:
     lies: tuple[str, ...] = ()  # those of Liar.java that are told from the start
     collects: str = ""  # the verdict due from `collect`, where the launcher is killed
     own_etcd: bool = False  # the store and a mirror are started by the check, as by a user
+    own_postgresql: bool = False  # likewise a primary and a standby, with an ordinary login
     pipeline: bool = False  # likewise PostgreSQL, Debezium and a Kafka broker
     ledger: tuple[str, ...] = ()  # a setup in examples/ledger, a text in it, and its replacement
     in_own_log: str = ""  # which commits of the members' logs are bad: see `Run.spoiled`
@@ -68,6 +69,8 @@ class Scenario:
     times_outages: bool = False
     overloaded: bool = False
     alone: bool = False  # it needs the machine to itself
+    seeds: tuple["Scenario", ...] = ()  # it is a campaign, whose runs are these
+    seed: int = 0  # it is that seed of a campaign
 
     def setting(self, key: str) -> Any:
         return (BASE | self.plan)[key]
@@ -77,8 +80,24 @@ class Scenario:
         return str(self.setting("store.kind"))
 
     @property
+    def journal(self) -> bool:
+        return self.store == "sql" or "store.options.journal" in self.plan
+
+    @property
+    def has_operations(self) -> bool:
+        return "load.holds" in self.plan
+
+    @property
+    def escrows(self) -> int:
+        """A ledger's holds: one for every eight accounts, in whole pairs of each currency."""
+        if not (self.ledger and self.has_operations):
+            return 0
+        step = 2 * self.setting("bank.currencies")
+        return int(self.setting("bank.accounts") // 8 // step * step)
+
+    @property
     def reads_the_past(self) -> bool:
-        sql = self.store in ("postgresql", "mariadb", "mysql")
+        sql = self.store in ("postgresql", "mariadb", "mysql", "sql")
         return not sql and self.plan.get("store.options.old_reads", True)
 
     @property
@@ -86,6 +105,8 @@ class Scenario:
         """Those whose reads are held against the model."""
         if self.pipeline:
             return "primary", "topic"
+        if self.own_postgresql:
+            return MEMBERS[:2]
         members = MEMBERS[:1] if self.own_etcd else MEMBERS
         alone = self.store in ("mariadb", "mysql") or "store.options.shards" in self.plan
         alone |= self.plan.get("store.options.subscriber") == "none"
@@ -97,6 +118,8 @@ class Scenario:
             self.plan.get(f"store.options.account_{what}", usual)
             for what, usual in (("table", "account"), ("id", "id"), ("balance", "balance"))
         )
+        if "store.options.account_key" in self.plan:
+            key = "ledgerwatch_number"
         return f"SELECT {key}, {balance} FROM ledgerwatch.{table} ORDER BY 1"
 
     @property
@@ -108,7 +131,10 @@ class Scenario:
     @property
     def read_at_the_end(self) -> tuple[str, ...]:
         if self.store == "reference":
-            return "primary", "replica-1", "replica-2", "follower"
+            # That takes a pause of the launcher, which a campaign keeps to itself.
+            return () if self.seed else ("primary", "replica-1", "replica-2", "follower")
+        if self.own_postgresql:
+            return "source", "standby"
         if self.pipeline:
             return ("pipeline",)
         if "store.options.shards" in self.plan:
