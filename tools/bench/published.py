@@ -98,6 +98,7 @@ BUGS = [
         f"{STATEMENT}-no-limit",
         JOURNAL,
         "postgresql-15.20",
+        rivals="buy-after-another-index",
     ),
     Bug(
         "pg-index-concurrently",
