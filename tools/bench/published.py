@@ -107,6 +107,7 @@ BUGS = [
         f"{STATEMENT}-(the-newest|totals|counts|entries-are-found)",
         JOURNAL,
         "postgresql-14.5",
+        rivals="migrate-entries",
     ),
     Bug(
         "pg-bitmap-vacuum",
