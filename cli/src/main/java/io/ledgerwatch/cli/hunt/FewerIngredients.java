@@ -6,6 +6,7 @@ import io.ledgerwatch.cli.plan.Ingredients;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,8 @@ final class FewerIngredients {
 
   /**
    * The likeliest cuts first: what the finding does not point to, all ingredients, all but the
-   * spellings or the jobs, one kind, half of a kind, and then each.
+   * spellings or the jobs, one kind, half of a kind, and then each. A table whose rule is broken
+   * always stays.
    *
    * @param finding the id of the failure
    */
@@ -49,7 +51,10 @@ final class FewerIngredients {
       cuts.add(alike.subList(alike.size() / 2, alike.size()));
     }
     all.forEach(one -> cuts.add(List.of(one)));
-    return cuts.stream().filter(cut -> !cut.isEmpty()).map(cut -> without(plan, cut)).toList();
+    return cuts.stream()
+        .filter(cut -> !cut.isEmpty() && Collections.disjoint(names(cut), tables))
+        .map(cut -> without(plan, cut))
+        .toList();
   }
 
   /** The further tables whose rule a finding is about. There are none if it is about the bank. */

@@ -194,6 +194,18 @@ class IngredientDrawTest {
   }
 
   @Test
+  void aShrinkSpendsNoRunOnAPlanWithoutTheTableWhoseRuleIsBroken() {
+    Plan plan =
+        PlanFile.of("plan", "store.kind = 'postgresql'")
+            .set("ingredients.use=['small-cache', 'wallets', 'vacuum-wallets']")
+            .plan();
+
+    assertThat(FewerIngredients.of(plan, "wrong-statement-each-deposit-has-its-wallet"))
+        .map(IngredientDrawTest::names)
+        .containsExactly(List.of("small-cache", "wallets"), List.of("wallets", "vacuum-wallets"));
+  }
+
+  @Test
   void aShrinkTriesTheSpellingsAloneBeforeItDropsOneKindAtATime() {
     Plan plan =
         PlanFile.of("plan", "store.kind = 'postgresql'")
