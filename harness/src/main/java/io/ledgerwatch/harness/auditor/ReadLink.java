@@ -165,7 +165,8 @@ final class ReadLink implements Readers.Listener {
   private Instant now(RunTime time) {
     Instant start = loadStartedAt;
     // After every node has been down, the time from a disk would hide for how long.
-    long millis = time.mayBeStale() ? RunTime.UNKNOWN : time.best();
+    // A read that is dated by old word would likewise seem to lie within its copy's outage.
+    long millis = time.mayBeStale() || !time.isSettled() ? RunTime.UNKNOWN : time.best();
     return start == null || millis == RunTime.UNKNOWN ? Instant.EPOCH : start.plusMillis(millis);
   }
 

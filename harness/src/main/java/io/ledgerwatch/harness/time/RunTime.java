@@ -11,6 +11,11 @@ import java.util.function.LongSupplier;
 public final class RunTime {
   public static final long UNKNOWN = -1;
 
+  /** Word that moves the time on by more than this shows that earlier word had been waiting. */
+  private static final long JUMP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final LongSupplier nanoTime;
   private final long madeAt;
 
@@ -20,6 +25,12 @@ public final class RunTime {
   private long suggested = Long.MIN_VALUE;
   private boolean sure;
 
+  /** The later of those two after its last jump, and when that was. */
+  private long steady = Long.MIN_VALUE;
+
+  private long steadySince;
+  private boolean settled;
+
   public RunTime(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
     madeAt = nanoTime.getAsLong();
@@ -28,6 +39,7 @@ public final class RunTime {
   /** Takes word that the time is at least this, or {@link #UNKNOWN}. */
   public synchronized void hear(long millis) {
     heard = later(heard, millis);
+    settle(millis);
   }
 
   /**
@@ -36,6 +48,7 @@ public final class RunTime {
    */
   public synchronized void suggest(long millis) {
     suggested = later(suggested, millis);
+    settle(millis);
   }
 
   /** Notes that load has run by the time that was heard. */
@@ -46,6 +59,14 @@ public final class RunTime {
   /** Whether all that was heard may have come from a disk. */
   public synchronized boolean mayBeStale() {
     return !sure && suggested == Long.MIN_VALUE;
+  }
+
+  /**
+   * Whether later word has borne the time out. A process that starts on busy cores takes up its
+   * first words seconds after they were sent. One that is older than the load has no such backlog.
+   */
+  public synchronized boolean isSettled() {
+    return settled;
   }
 
   /** By what was heard alone; {@link #UNKNOWN} if nothing was. */
@@ -61,6 +82,20 @@ public final class RunTime {
   /** The time now, with what was suggested. */
   public synchronized long best() {
     return by(sure ? heard : Math.max(heard, suggested), nanoTime.getAsLong());
+  }
+
+  private void settle(long millis) {
+    if (settled || millis == UNKNOWN) {
+      return;
+    }
+    long now = nanoTime.getAsLong();
+    long offset = Math.max(heard, suggested);
+    boolean isOlderThanTheLoad = steady == Long.MIN_VALUE && offset <= 0;
+    if (steady == Long.MIN_VALUE || offset - steady > JUMP_NANOS) {
+      steady = offset;
+      steadySince = now;
+    }
+    settled = isOlderThanTheLoad || now - steadySince >= SETTLING_NANOS;
   }
 
   private long later(long offset, long millis) {
