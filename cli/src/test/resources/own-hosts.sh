@@ -84,6 +84,22 @@ step pause && step full-disk && step kill && step resume && step undo-full-disk 
 not pgrep -f 'etcd --name=db1' >/dev/null && echo 'held down'
 step restart && await is host "$before" && await client
 
+# A disk can be filled while its member is down, and by two faults at once.
+step full-disk && { pkill -KILL -f 'etcd --name=db1' || true; } && await not pgrep -f 'etcd --name=db1'
+step full-disk && step undo-full-disk && await is host "$before" && await client && echo 'filled twice'
+step kill && step full-disk && await is room 0 && step undo-full-disk && step restart && echo 'filled while down'
+await is host "$before" && await client
+
+# A busy host takes long to note who its watcher is.
+mkdir /run/lab/busy
+cat >/run/lab/busy/grep <<END
+#!/bin/sh
+case \$1 in '^'*@) sleep 2 ;; esac
+exec $(command -v grep) "\$@"
+END
+chmod +x /run/lab/busy/grep
+(PATH=/run/lab/busy:$PATH && step pause) && ends_by_itself 'on a busy host'
+
 files() { find /run/lab/disk-1/etcd -name db -exec cksum {} +; }
 step pause
 sum=$(files)

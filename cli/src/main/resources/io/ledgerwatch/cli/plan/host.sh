@@ -164,8 +164,9 @@ lack_data() {
     echo "a store.host.data that is the member's own folder: it must use $data, and own all in it"
 }
 
-lack_own_disk() {
-  lack_data | grep . && return
+lack_own_disk() { lack_data | grep . || lack_disk_to_fill; }
+
+lack_disk_to_fill() {
   missing fallocate
   [ "$(stat -c %d "$data")" != "$(stat -c %d /)" ] ||
     echo "a file system for $data other than the host's root"
@@ -206,6 +207,7 @@ begin() {
   renew
   if [ -z "$(living "$state/watcher")" ]; then
     printf '%s\n' "$program" >"$state/program"
+    : >"$state/watcher"
     detach watch
     family $! | grep "^$!@" >"$state/watcher"
   fi
@@ -213,8 +215,9 @@ begin() {
 
 tidy() { [ -n "$(find "$state" -name 'fault.*' 2>/dev/null)" ] || rm -rf "$state"; }
 
+# It ends with its folder, or once another watcher is named. A busy host is slow to name this one.
 watch() {
-  while sleep 1 && grep -q "^$$@" "$state/watcher"; do
+  while sleep 1 && [ -e "$state/watcher" ] && ! grep -qsv "^$$@" "$state/watcher"; do
     if expired; then
       lock
       ! expired || end_all
@@ -473,10 +476,13 @@ apply() {
       if [ "$1" = wipe ]; then find "$data/" -mindepth 1 -delete; else damage "${1#*-}"; fi
       ;;
     full-disk)
-      require own_disk
-      : >"$state/fault.full"
-      detach fill
-      family $! >"$state/fault.full"
+      if ! has full; then
+        # A member that is down has no file open. The probe before the load has seen its folder.
+        if has killed; then require disk_to_fill; else require own_disk; fi
+        : >"$state/fault.full"
+        detach fill
+        family $! >"$state/fault.full"
+      fi
       within 40 is_full || fail "$data still had room after 40 s"
       ;;
     *) fail "there is no step $1" ;;

@@ -46,8 +46,9 @@ class OwnHostsIT {
 
     String seen = inTheLab("etcd", "sh", observer, dir.toString()).expect(0);
 
-    assertThat(seen.lines().filter(line -> line.startsWith("ended "))).hasSize(11);
+    assertThat(seen.lines().filter(line -> line.startsWith("ended "))).hasSize(12);
     assertThat(seen).contains("undone", "healed in part", "killed twice", "held down", "corrupted");
+    assertThat(seen).contains("filled twice", "filled while down");
   }
 
   @Test
