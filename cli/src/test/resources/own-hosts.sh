@@ -29,6 +29,9 @@ host() {
   pgrep -cf 'ledgerwatch_[0-9]*/(program|millis)' || true
 }
 
+# The plan names the member's folder by a link, which lies on another file system.
+ln -s /run/lab/disk-1/etcd "$commands/data-1"
+
 # Another program of the member's user, and another program's rules.
 ip netns exec db1 setpriv --reuid=nobody /usr/bin/python3 -m http.server -d /usr/share 8000 2>/dev/null &
 ip netns exec db1 nft 'add table inet theirs; add chain inet theirs kept'
@@ -99,6 +102,9 @@ exec $(command -v grep) "\$@"
 END
 chmod +x /run/lab/busy/grep
 (PATH=/run/lab/busy:$PATH && step pause) && ends_by_itself 'on a busy host'
+
+LEDGERWATCH_FILE='no\cfile' step corrupt 2>&1 | cat
+step restart && await client
 
 files() { find /run/lab/disk-1/etcd -name db -exec cksum {} +; }
 step pause

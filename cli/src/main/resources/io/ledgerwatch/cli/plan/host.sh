@@ -12,6 +12,9 @@ cd /
 # A server that is started from here must not inherit the run's login.
 for name in $(env | sed -n 's/^\(LEDGERWATCH_[A-Z_0-9]*\)=.*/\1/p'); do unset "$name"; done
 
+# Some shells' own would take a backslash in the plan's text for an escape.
+echo() { printf '%s\n' "$*"; }
+
 fail() {
   echo "$*" >&2
   exit 1
@@ -168,7 +171,7 @@ lack_own_disk() { lack_data | grep . || lack_disk_to_fill; }
 
 lack_disk_to_fill() {
   missing fallocate
-  [ "$(stat -c %d "$data")" != "$(stat -c %d /)" ] ||
+  [ "$(stat -c %d "$data/")" != "$(stat -c %d /)" ] ||
     echo "a file system for $data other than the host's root"
 }
 
@@ -427,7 +430,7 @@ random_below() { od -An -N4 -tu4 /dev/urandom | awk -v n="$1" '{ printf "%.0f", 
 
 # Takes a file at random, and a byte in it.
 damage() {
-  find "$data" -type f -size +0 -name "${file:-*}" >"$state/files"
+  find "$data/" -type f -size +0 -name "${file:-*}" >"$state/files"
   [ -s "$state/files" ] || fail "$data has no file that matches ${file:-*}"
   path=$(sed -n "$(($(random_below "$(wc -l <"$state/files")") + 1))p" "$state/files")
   at=$(random_below "$(wc -c <"$path")")

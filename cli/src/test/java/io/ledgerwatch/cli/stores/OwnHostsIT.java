@@ -29,12 +29,10 @@ class OwnHostsIT {
 
   @Test
   void eachFaultIsSeenFromOutsideAndEndsByItselfOnceItsLeaseRunsOut() throws Exception {
-    Via via =
-        PlanFile.of("plan", Files.readString(EXAMPLES.resolve("etcd.toml")))
-            .plan()
-            .store()
-            .via()
-            .orElseThrow();
+    String plan =
+        Files.readString(EXAMPLES.resolve("etcd.toml"))
+            .replace("/run/lab/disk-$2/etcd", dir + "/data-$2");
+    Via via = PlanFile.of("plan", plan).plan().store().via().orElseThrow();
     for (Via.Step step : Via.STEPS) {
       Files.writeString(dir.resolve(step.command()), via.script(step.command()));
       Files.writeString(dir.resolve(step.undo()), via.script(step.undo()));
@@ -48,7 +46,7 @@ class OwnHostsIT {
 
     assertThat(seen.lines().filter(line -> line.startsWith("ended "))).hasSize(12);
     assertThat(seen).contains("undone", "healed in part", "killed twice", "held down", "corrupted");
-    assertThat(seen).contains("filled twice", "filled while down");
+    assertThat(seen).contains("filled twice", "filled while down", "matches no\\cfile");
   }
 
   @Test
