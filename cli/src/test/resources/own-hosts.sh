@@ -1,7 +1,7 @@
 #!/bin/sh
 # Runs in the etcd lab. Applies each built-in fault to the first member, looks at its effect from
 # outside, lets the lease run out as if the launcher were gone, and compares the host with what it was.
-# $1 is a folder with each of the plan's commands, and `expire`, which renews the lease for a moment.
+# $1 is a folder with each of the plan's commands, `probe`, and `expire`, which ends the lease.
 set -eu
 commands=$1
 export LEDGERWATCH_RUN="a run's \"folder\" \$(false)"
@@ -47,6 +47,10 @@ ends_by_itself() {
   await not is room 0
   echo "ended $1"
 }
+
+# The prefix takes the first host, for an endpoint of the second and for one behind a published port.
+LEDGERWATCH_PEERS=192.0.2.1:2379 sh "$commands/probe" 192.0.2.2:2379 1
+LEDGERWATCH_PEERS=192.0.2.100:2 sh "$commands/probe" 192.0.2.100:2379 1 | sed 's/^/published /'
 
 step kill && await not pgrep -f 'etcd --name=db1' && ends_by_itself kill
 step pause && await is etcd_state T && ends_by_itself pause

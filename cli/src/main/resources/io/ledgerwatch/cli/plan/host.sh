@@ -110,12 +110,21 @@ describe() {
   echo "$(commas "$users") $(commas "$served") $(commas "$served" "$called")"
 }
 
+resolve() {
+  getent ahosts "$(authority "$1" | sed 's/:[0-9]*$//; s/[][]//g')" | cut -d' ' -f1 | sort -u
+}
+
+loopback='^(127\.|::1$)'
 addresses() {
   for peer in $peers; do
-    host=$(authority "$peer" | sed 's/:[0-9]*$//; s/[][]//g')
-    getent ahosts "$host" | cut -d' ' -f1 | sort -u | grep -Ev '^(127\.|::1$)' ||
-      fail "$host has no address here but that of the loopback"
+    resolve "$peer" | grep -Ev "$loopback" || fail "$peer has no address here but that of the loopback"
   done
+}
+
+# Whether an endpoint has one of this host's IPv4 addresses.
+is_here() {
+  resolve "$1" | grep -Ev "$loopback" |
+    grep -qFx "$(awk '$1 == "|--" { last = $2 } /32 host LOCAL/ { print last }' /proc/net/fib_trie)"
 }
 
 ## What this host lacks for each kind of fault. A function prints nothing if it lacks nothing.
@@ -128,6 +137,14 @@ lack_any() {
   [ -n "$port" ] || echo "a port in the endpoint $endpoint, or store.host.port"
   missing awk flock setsid
 }
+
+# Behind a tunnel or a published port no address is the host's own, so only another member's counts.
+lack_right_host() {
+  if is_here "$endpoint" || resolve "$endpoint" | grep -qE "$loopback"; then return; fi
+  for peer in $peers; do
+    ! is_here "$peer" || echo "a store.commands.via that leads to $endpoint: it leads to $peer"
+  done
+} 2>/dev/null
 
 lack_signals() {
   ! pids | grep -qx 1 || echo 'a member that is not the first process of its container'
@@ -444,7 +461,7 @@ damage() {
 }
 
 probe() {
-  lack_any | sed 's/^/lacks any /' | grep . && return
+  { lack_any && lack_right_host; } | sed 's/^/lacks any /' | grep . && return
   if ! within 20 is_up; then
     echo "lacks any a process that listens on port $port; see store.host.port"
     return

@@ -37,6 +37,7 @@ class OwnHostsIT {
       Files.writeString(dir.resolve(step.command()), via.script(step.command()));
       Files.writeString(dir.resolve(step.undo()), via.script(step.undo()));
     }
+    Files.writeString(dir.resolve("probe"), via.script("probe"));
     Files.writeString(
         dir.resolve("expire"),
         via.script("renew").replace("lease=" + Via.LEASE.toSeconds(), "lease=0"));
@@ -47,6 +48,8 @@ class OwnHostsIT {
     assertThat(seen.lines().filter(line -> line.startsWith("ended "))).hasSize(12);
     assertThat(seen).contains("undone", "healed in part", "killed twice", "held down", "corrupted");
     assertThat(seen).contains("filled twice", "filled while down", "matches no\\cfile");
+    assertThat(seen)
+        .contains("leads to 192.0.2.2:2379: it leads to 192.0.2.1:2379", "published member etcd");
   }
 
   @Test
