@@ -97,6 +97,11 @@ step full-disk && step undo-full-disk && await is host "$before" && await client
 step kill && step full-disk && await is room 0 && step undo-full-disk && step restart && echo 'filled while down'
 await is host "$before" && await client
 
+# A kill that ends first does not wait for a start that the full disk would defeat.
+step full-disk && step kill && log=$(cksum /run/lab/etcd-1.log) && step restart
+[ "$(cksum /run/lab/etcd-1.log)" = "$log" ] && echo 'not started while full'
+step undo-full-disk && await is host "$before" && await client
+
 # A busy host takes long to note who its watcher is.
 mkdir /run/lab/busy
 cat >/run/lab/busy/grep <<END

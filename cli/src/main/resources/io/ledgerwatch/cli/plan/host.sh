@@ -284,13 +284,14 @@ start_unless_up() {
   is_up && return
   sh -c "$start" ledgerwatch "$endpoint" "$number" >/dev/null 2>"$state/errors" 9<&- ||
     fail "store.commands.start ended with status $?: $(tail -5 "$state/errors")"
+  # Until it listens, a second start or the next fault would not see it.
+  within 30 is_up || true
 }
 
 restart() {
   has killed || return 0
-  start_unless_up
-  # Until it listens, a second start or the next fault would not see it.
-  within 30 is_up || true
+  # A server may not start on a full disk. The end of that fault starts it.
+  has full || start_unless_up
   rm -f "$state/fault.killed"
 }
 

@@ -47,7 +47,8 @@ class OwnHostsIT {
 
     assertThat(seen.lines().filter(line -> line.startsWith("ended "))).hasSize(12);
     assertThat(seen).contains("undone", "healed in part", "killed twice", "held down", "corrupted");
-    assertThat(seen).contains("filled twice", "filled while down", "matches no\\cfile");
+    assertThat(seen).contains("filled twice", "filled while down", "not started while full");
+    assertThat(seen).contains("matches no\\cfile");
     assertThat(seen)
         .contains("leads to 192.0.2.2:2379: it leads to 192.0.2.1:2379", "published member etcd");
   }
