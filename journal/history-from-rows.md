@@ -58,6 +58,18 @@ With batches at top speed, a worker node crashed. Each worker node reads its own
 
 A third was found by reading. On MariaDB one statement's snapshot can hold a commit and lack an earlier one. A heartbeat therefore first asks for the highest id, and then takes only rows up to it.
 
+## A writer's endpoint that strays
+
+Thirty seeds behind HAProxy passed, and then a second stand-in failed as `wrong-read` on `primary`, a few seconds after a failover. The first guess was the readers' old sessions on the promoted server, but cutting them changed nothing. The cause was HAProxy's default of trying a refused connection again on the same server, which by then was back as a standby. Of 173 plain connections to the writer's endpoint during three failovers, 39 ended there. The copy's life was asked on a connection to the new writer, and its rows were read on such a stray one.
+
+| option | verdict |
+|---|---|
+| Say `mayGoBack` for the writer's endpoint | It would excuse a writer's real stale reads. |
+| Hold each snapshot's role against the last state that the process saw | Two askers can still interleave, so it only makes the alarm rarer. |
+| Refuse a reader at the endpoint that is the only one not in `balanced_readers` | Chosen. With no writer there the run has none at all, so nothing is hidden. A plan that lists several servers is as before. |
+
+New connections are refused as they open. Snapshots are refused too, because PostgreSQL's rows come on the usual adapter's connections, and because MySQL can demote a server under an open connection. The stand-in that had failed at its third and at its fifth failover then passed 21 in one run, whose log shows stray connections being refused.
+
 ## A commit that the journal loses
 
 It showed as damage to two accounts whose balances were right. A chain of counters in the journal could find the loss, but not that of a session's last commit, and would need a way into the audit anyway. So the audit looks, once rows are damaged, for a receipt that the slots hold and the history lacks, and whose every leg is exactly one of those jumps. The entry is then an `unlisted-commit`. It is only named anew, so all rules on the effects of damage still apply.

@@ -21,17 +21,26 @@ final class JdbcServer implements AutoCloseable {
   /** A dialect lets the server end a writer's idle session, which frees a paused node's locks. */
   private static final Duration WRITERS_KEPT = Duration.ofSeconds(3);
 
+  static final String REACHED_A_READER =
+      "it is the writer's endpoint, but led to a server that takes no writes";
+
   private final String endpoint;
   private final DialectFile dialect;
   private final Connections.Opener opener;
   private final boolean balances;
+  private final boolean isTheWriters;
   private final Connections reads;
   private final Connections bookkeeping;
   private final Connections transfers;
 
   JdbcServer(
-      String endpoint, DialectFile dialect, JournalOptions options, Connections.Opener opener) {
+      String endpoint,
+      DialectFile dialect,
+      JournalOptions options,
+      Connections.Opener opener,
+      boolean isTheWriters) {
     this.endpoint = endpoint;
+    this.isTheWriters = isTheWriters;
     // One gateway's name and life say nothing of the store behind them all.
     this.dialect = options.gateways() ? dialect.with("identity", "").with("life", "") : dialect;
     this.opener = opener;
@@ -48,6 +57,14 @@ final class JdbcServer implements AutoCloseable {
   /** Whether the plan says that each connection may reach another reader. */
   boolean balances() {
     return balances;
+  }
+
+  /**
+   * Whether this endpoint stands for whichever server writes. After a failover, a name or a proxy
+   * may still lead some connections to the old one, whose reads are not this copy's.
+   */
+  boolean isTheWriters() {
+    return isTheWriters;
   }
 
   /** Whether a read may show less than an earlier one, with no restart between. */
@@ -186,7 +203,9 @@ final class JdbcServer implements AutoCloseable {
       for (String key : sessionKeys) {
         execute(connection, key);
       }
-
+      if (isTheWriters && !isWritable(connection)) {
+        throw new SQLException(REACHED_A_READER);
+      }
       return connection;
     } catch (SQLException e) {
       Connections.discard(connection);

@@ -9,6 +9,7 @@ import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.RowHistory;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
@@ -56,7 +57,7 @@ public final class JournalStore extends ForwardingStore implements Pins {
       SharedQuestion<CopyState> state) {}
 
   public JournalStore(Store rows, StoreSettings settings, Access access) {
-    this(rows, new JdbcCluster(settings, access));
+    this(rows, JdbcCluster.ofCopies(settings, access));
   }
 
   JournalStore(Store rows, JdbcCluster cluster) {
@@ -156,8 +157,18 @@ public final class JournalStore extends ForwardingStore implements Pins {
     return Optional.of(
         name ->
             raw.open(name)
-                .thenApply(
-                    snapshot -> JournalSnapshot.of((SqlSnapshot) snapshot, cluster.journal())));
+                .thenApply(snapshot -> placed(copy(name).server, (SqlSnapshot) snapshot)));
+  }
+
+  /** Only a reader's snapshot is a prefix. The rows may have come on connections of their own. */
+  private Snapshots.Snapshot placed(JdbcServer server, SqlSnapshot snapshot) {
+    if (server.isTheWriters() && snapshot.isPrefix()) {
+      snapshot.cancel();
+      snapshot.close();
+      throw new StoreException(
+          StoreException.Kind.UNAVAILABLE, server.endpoint() + ": " + JdbcServer.REACHED_A_READER);
+    }
+    return JournalSnapshot.of(snapshot, cluster.journal());
   }
 
   @Override

@@ -20,6 +20,7 @@ import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.Values;
+import io.ledgerwatch.testing.Link;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,6 +127,23 @@ abstract class JournalOnServers {
     try (Snapshots.Snapshot snapshot = snapshot("primary")) {
       assertThat(snapshot.isPrefix()).isFalse();
       assertThat(accounts(snapshot)).containsExactly("0:90", "1:100", "2:100");
+    }
+  }
+
+  @Test
+  void aWritersEndpointThatStillLeadsToAReaderAnswersNothingUntilItLeadsToTheWriter()
+      throws Exception {
+    open(Style.CONDITIONAL);
+    try (Link name = new Link(servers.endpoint(REPLICA));
+        Store behind = openAt(name.endpoint())) {
+      assertThatThrownBy(behind.state("primary")::join).hasMessageContaining("takes no writes");
+      assertThatThrownBy(behind.snapshots().orElseThrow().open("primary")::join)
+          .hasMessageContaining("takes no writes");
+
+      name.leadTo(servers.endpoint(PRIMARY));
+      try (Snapshots.Snapshot snapshot = behind.snapshots().orElseThrow().open("primary").join()) {
+        assertThat(accounts(snapshot)).containsExactly("0:100", "1:100", "2:100");
+      }
     }
   }
 
@@ -263,6 +281,11 @@ abstract class JournalOnServers {
     servers.adapter.claim(settings, NEEDS);
     store = servers.adapter.open(settings);
     store.fill(new KeyRange(0, 3), "100".getBytes(UTF_8)).join();
+  }
+
+  /** The same store, for a plan with this one endpoint. */
+  static Store openAt(String endpoint) {
+    return servers.adapter.open(servers.settings(Style.CONDITIONAL, dialect).at(List.of(endpoint)));
   }
 
   private String dialectWith(String lines) throws IOException {
