@@ -4,3 +4,4 @@
 - **Cause.** The clone carried a prepared transfer, so the member's binlog had its `XA COMMIT` and none of its rows. The reader took a prepare that no file has for another application's, and listed the commit as empty. In a later window, that could have blamed the sound member.
 - **Fix.** The name tells that the transaction is a transfer, and its rows are then read from another member's binlog. If no member has them, the commit is in doubt.
 - **Test.** `MysqlReplicasTest.aTransferWhosePrepareOneMemberLacksGetsItsRowsFromAnother`.
+- **The first fix never ended under load.** It read the other member's last file until the server said that it was idle, which a run's heartbeats prevent. A sound run with two wiped replicas ended as `closing-incomplete`. Each file is now read only as far as it reaches when the search begins (`MysqlReplicasTest.soItDoesWhileThatMembersBinlogNeverRests`).

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -198,6 +199,38 @@ class MysqlReplicasTest extends LedgersOnServers {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aTransferWhosePrepareOneMemberLacksGetsItsRowsFromAnother(boolean cloned) throws Exception {
+    long prepared = commitWithoutItsPrepareOnTheReplica(cloned);
+
+    assertThat(history(1, prepared)).containsExactly(sql(0) + " 100 101");
+  }
+
+  @Test
+  void soItDoesWhileThatMembersBinlogNeverRests() throws Exception {
+    long prepared = commitWithoutItsPrepareOnTheReplica(false);
+    long committed = newest(1);
+    AtomicBoolean read = new AtomicBoolean();
+    FutureTask<Void> writer =
+        new FutureTask<>(
+            () -> {
+              while (!read.get()) {
+                sql(0, "DROP DATABASE IF EXISTS never_made", "DO SLEEP(0.1)");
+              }
+            },
+            null);
+    new Thread(writer).start();
+    List<String> changes;
+    try {
+      changes = history(1, prepared, committed);
+    } finally {
+      read.set(true);
+      writer.get();
+    }
+
+    assertThat(changes).singleElement().asString().endsWith(" 100 101");
+  }
+
+  /** Returns the replica's position before the commit. */
+  private long commitWithoutItsPrepareOnTheReplica(boolean cloned) throws Exception {
     String name = "'ledgerwatch-7-1'";
     long prepared;
     try (Connection session = cluster.admin(0).connections(LIMIT).take()) {
@@ -218,8 +251,7 @@ class MysqlReplicasTest extends LedgersOnServers {
       prepared = newest(1);
       Sql.execute(session, "XA COMMIT " + name);
     }
-
-    assertThat(history(1, prepared)).containsExactly(sql(0) + " 100 101");
+    return prepared;
   }
 
   @Test

@@ -463,6 +463,10 @@ abstract class ReplicatedServers {
 
   /** Each change, as its GTID and the balances before and after. */
   List<String> history(int member, long after) {
+    return history(member, after, newest(member));
+  }
+
+  List<String> history(int member, long after, long through) {
     List<String> changes = new ArrayList<>();
     store
         .history()
@@ -471,7 +475,7 @@ abstract class ReplicatedServers {
             BlockingStore.copyName(member),
             KeyRange.ALL,
             after,
-            newest(member),
+            through,
             page -> {
               for (int i = 0; i < page.size(); i++) {
                 changes.add(

@@ -12,6 +12,7 @@ import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -62,5 +63,11 @@ public interface Binlog extends FeedSource, AutoCloseable {
   /** The names of a server's files, oldest first. */
   static List<String> files(Connection connection) throws SQLException {
     return Sql.list(connection, row -> row.getString(1), "SHOW BINARY LOGS");
+  }
+
+  /** The same, each with its length in bytes. */
+  static List<Map.Entry<String, Long>> sizes(Connection connection) throws SQLException {
+    return Sql.list(
+        connection, row -> Map.entry(row.getString(1), row.getLong(2)), "SHOW BINARY LOGS");
   }
 }

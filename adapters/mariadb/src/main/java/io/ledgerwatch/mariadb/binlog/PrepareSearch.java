@@ -59,13 +59,14 @@ record PrepareSearch(
     StoreException away = null;
     for (MariaServer other : others) {
       try (Connections connections = other.connections(BinlogFeed.SILENCE)) {
-        List<String> files = connections.call(Binlog::files);
+        // Its last file keeps growing under load, so each is read only as far as it reaches now.
+        List<Map.Entry<String, Long>> files = connections.call(Binlog::sizes);
         for (int i = files.size() - 1; i >= 0; i--) {
           List<CommitEvents> seen = new ArrayList<>();
           read(
               other,
               CommitEvents.forOneFeed(database, connections),
-              new Stretch(files.get(i), Long.MAX_VALUE),
+              new Stretch(files.get(i).getKey(), files.get(i).getValue()),
               reader ->
                   Optional.ofNullable(reader.prepared().get(xid))
                       .filter(one -> !seen.contains(one))

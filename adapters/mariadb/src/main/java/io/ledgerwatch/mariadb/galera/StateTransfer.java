@@ -1,5 +1,6 @@
 package io.ledgerwatch.mariadb.galera;
 
+import io.ledgerwatch.mariadb.binlog.Binlog;
 import io.ledgerwatch.mariadb.server.Database;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.sql.Sql;
@@ -46,9 +47,7 @@ final class StateTransfer {
     if (!MariaServer.isReady(connection)) {
       return 0;
     }
-    List<Map.Entry<String, Long>> sizes =
-        Sql.list(
-            connection, row -> Map.entry(row.getString(1), row.getLong(2)), "SHOW BINARY LOGS");
+    List<Map.Entry<String, Long>> sizes = Binlog.sizes(connection);
     List<String> own = sizes.stream().map(Map.Entry::getKey).toList();
     long through = 0;
     // A donor begins a new file, and sends it along. So the joiner has a file that a rotation
