@@ -66,3 +66,31 @@ Commands used to run one at a time, and each built-in cut waits for its first dr
 ## A launcher that is gone
 
 Twelve faults were in force at once on five etcd members: each kind of cut, loss, delay, a pause, a kill and a full disk. Every process of the run was then killed. After 41 s the rules, processes, queues, disks and `/run` were as before, and so were a stranger's table and a stranger's stopped process. With five Patroni members behind ssh, the launcher was cut off instead, and the same took 39 s. That lab has no disk to fill.
+
+## An independent test
+
+A model that had written none of this followed the manual in the lab, on four overloaded cores. Its observer opened a connection five times a second from each namespace to each member, as the member's user, and read the processes' states and the disks' room.
+
+| what ran | verdict | faults on a member, each compared with the observer |
+|---|---|---|
+| Patroni through ssh, seeds 1 to 8 | 8 pass | 23 |
+| the same, asynchronous | seeds 1 to 6 pass; seed 7 loses 2,283 acknowledged transfers | not observed |
+| etcd through `ip netns exec`, seeds 1 to 8 | 8 pass | 35 |
+| five etcd members: every shape, overlapping cuts and delays, kills on full disks | pass | 25 |
+| five Patroni members: the same, with no disk | pass | 20 |
+
+Each of the 103 had an effect, and no connection went unanswered outside a fault's own links and time. The observer cannot tell the two directions of a partition apart. Delays of 150, 300 and 400 ms made a connection take 0.30, 0.60 and 0.80 to 0.82 s. The two campaigns that pass ran before the fixes below. A first start of both was given up after seed 1 had passed, because the machine's disk was saturated.
+
+On throwaway etcd and MongoDB with five members, the kernel's counts of received bytes showed a ring's ten silent links, a bridge's six, an isolation's eight, and the flapping. An earlier try with etcd, on starved cores and with one auditor, ended as `not-ready`. Rolling upgrades passed from PostgreSQL 18.0 to 18.6, and in a campaign from etcd 3.4.16 to 3.4.23.
+
+With 11 or 12 faults in force, the hosts were as before 16 s after the launcher alone was killed, 42 s after all of the run's processes were, and 48 s after ssh was cut. A stranger's table, queueing discipline, and running and stopped processes were untouched.
+
+| what it found | cause | now |
+|---|---|---|
+| On a busy host, a dead launcher's faults stayed for ever. | The watcher ended if its name was not written down within its first second. | It ends only if another is named, or its folder is gone. |
+| A link as `data` defeated `corrupt`, and misled the guard of the root file system. | `find` and `stat` looked at the link. | They follow it. |
+| A prefix that led to another member's host passed `doctor`. | The member was known by its port alone. | A host that has another member's address, and not its own, is refused. Asking for its own address would refuse every published port. |
+| A full disk failed on a member that was down. | The guard asked for an open file. | The probe before the load is trusted then. |
+| A full disk of 10 s lasted 38 s. | A kill ended inside it, and waited for an etcd that could not start. | The end of the full disk starts the member. |
+
+One weakness is left. A fault's time counts from the call of the prefix. A step takes 0.35 to 0.43 s on idle cores, but on the starved ones a fault took effect up to 14 s after its time. Two flapping links of 5 s were therefore cut only once. Counting from the effect would mend that, but it changes the timing of every plan with commands, and was not tried.
