@@ -29,7 +29,7 @@ Thousands verified a second in 60 s, on 32 AMD EPYC cores. The three builds ran 
 So they gain 9% together, for 17 GB, and the worst second waits longer. A machine with less memory keeps the smaller heaps.
 Each change was first tried by itself in runs of 20 s, but those figures were lost with the machine that held them.
 
-## Not kept: larger entries for a fleet
+## Larger entries for a fleet
 
 On 300 machines, a carrier took at most 1 MB of requests for each answer of the resolver, which allows about 2,000,000 attempts a second. The rate also dipped after 30 s, as if a heap grew.
-[The patch](twice-larger-entries.patch) lets a carrier take 4 MB, and sizes a large bank's heaps for its pinned history. It was in the last row above, but one machine has no carrier, and that bank is too small for the heaps to change. No figure of a fleet exists for it, so it was left out.
+A carrier now takes 4 MB, and a large bank's heaps are sized for its pinned history. It was in the last row above, but one machine has no carrier, and that bank is too small for the heaps to change. It was left out until [300 machines had measured it](where-the-time-goes.md#the-fifth-visit), where it gains 16%.

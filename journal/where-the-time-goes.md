@@ -142,3 +142,50 @@ The figures of that visit were lost before they were written down. Its notes say
 ## The questions for the fifth visit, written before it
 
 One machine has no carriers and no real network, so it cannot answer these. What does the release verify on 300 machines, and do [larger entries and a larger first heap](twice.md) add to that? Is a bug then named within 15 s, with a third of the harness and the leader cut off? If 300 machines hold, does the main job hold on 1,000?
+
+## The fifth visit
+
+The two builds ran in turn on the same 300 machines, at `"max"` with 200,000,000 accounts, and every run passed. The first is `3232b1ae`. The second adds the larger entries and the larger first heap, which were not measured apart.
+
+| verified a second | first run | second | third | median |
+|---|---|---|---|---|
+| without | 1,149,903 | 1,345,429 | 1,260,259 | 1,260,259 |
+| with | 1,466,461 | 1,580,373 | 1,417,211 | **1,466,461** |
+
+That is 16% more, and the ranges do not overlap. The median misses the aim of 1,500,000 by 2%. The build without the change is no quicker than the third visit's, on other machines, so the choice of the quicker group and the paced checkpoint have shown no gain.
+
+This is the table of the last and slowest run with the change:
+
+| | |
+|---|---|
+| it took, beside the limit as counted above | 122 s, 43 s |
+| start: half, 90%, last | 3.8, 5.1, 8.1 s; the last three were fully busy starting Java |
+| opening | 42.5, 43.3, 44.4 s |
+| load | 105.0, 105.6, 106.2 s |
+| closing | 109.5, 110.2, 110.7 s |
+| end | 120.6, 121.2, 121.8 s |
+| under load: computing, sending, stolen, waiting | 25, 17, 8, 52% |
+| disk busy; MB/s out of each machine | 1%; 10.5 |
+| the lead auditor was busy; the busiest machine | 55%; 90% |
+| a round: the log, the read, the commit | 26, 66, 392 ms |
+| the next round waited for: the grant, answers, slots | 14, 84, 2% |
+| one transfer on the slowest worker node: typical, slowest 1% | 516, 1,020 ms |
+
+The machines still wait for half of the time, and the workers wait for the commit. In the quickest run the readers of single rows set the pace instead.
+
+### With a third of the harness and the lead auditor cut off
+
+The cut came 20 s into the load, and lasted 30 s.
+
+| load | bug | reported after | named after | the close |
+|---|---|---|---|---|
+| 60,000 a second | none | | | passed, with 57,850 verified a second |
+| 60,000 a second | `lost-acked-commit` | 0.6 s | 4.2 s, proven first | about 100 s |
+| the same run | `skipped-stream-entry` | 0.6 s | 2.1 s, proven first | |
+| `"max"`, about 1,400,000 a second | `lost-acked-commit` | 8.4 s | 15.6 s, exact, but not proven first | **stopped after 5 minutes** |
+
+The run at `"max"` was repeated to look at its close, which again made no progress for the 70 s that it was watched. The verdict was already written, and right. But the lead changed hands five times in 40 s, and each successor began again from the heartbeat before the cut.
+The leader's one core was full. Its stacks showed the decoding and merging of the other auditors' facts, which had grown to 250 KB, and the listing of 277,000 transfers that were settled with no reply. A leader that is so busy falls silent, and another takes over.
+A first guess was the new store code, but no load was running by then. The likely cure is to send the tallies of passed windows only to the candidates, and to count those transfers once. Neither was tried, and the bug is in the known issues.
+
+300 machines did not hold in that case, so 1,000 were not asked for. This visit took 195 core-hours.

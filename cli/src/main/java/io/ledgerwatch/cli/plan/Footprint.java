@@ -27,6 +27,11 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
   private static final long HISTORY_BYTES_PER_TRANSFER = 80;
   private static final long LOG_BYTES_PER_TRANSFER = 90;
   private static final long UNVERIFIED_SECONDS = 6;
+
+  /** The pin moves only at a snapshot, and those of a large bank are far apart. */
+  private static final long ACCOUNTS_FOR_A_SECOND_PINNED = 5_000_000;
+
+  private static final long MOST_SECONDS_PINNED = 40;
   private static final long CAPTURED_BYTES_PER_TRANSFER = 400;
   private static final int COPIES = 4;
 
@@ -128,7 +133,10 @@ public record Footprint(long maxHeapBytes, long youngBytes, long liveBytes, long
     int shards = node.role() == Node.Role.STORAGE ? plan.store().shards() : 1;
     long rows = plan.bank().accounts() * ACCOUNT_BYTES / shards;
     long budget = plan.store().historyBudgetBytes();
-    long history = Math.min(budget, unverified * HISTORY_BYTES_PER_TRANSFER / shards);
+    long pinned =
+        rate(plan)
+            * Math.min(MOST_SECONDS_PINNED, plan.bank().accounts() / ACCOUNTS_FOR_A_SECOND_PINNED);
+    long history = Math.min(budget, (unverified + pinned) * HISTORY_BYTES_PER_TRANSFER / shards);
     long logBytes = LOG_BYTES_PER_TRANSFER / plan.harness().logGroups() + 1;
     long logLimit = plan.harness().keepLog() ? Long.MAX_VALUE : 3 * GB;
     long workerBytes = LOG_BYTES_PER_TRANSFER / plan.harness().workerNodes() + 1;

@@ -25,6 +25,9 @@ final class Carrier extends Tenure {
   /** A grant that this term has not heard of holds up every shard, so it asks even when idle. */
   private static final long IDLE_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** It makes one entry for each answer of the resolver, so this bounds what it can carry. */
+  private static final int ENTRY_BYTES = 4 << 20;
+
   private final ShardSplitter shards;
   private final int step;
   private final int group;
@@ -76,7 +79,7 @@ final class Carrier extends Tenure {
       return;
     }
     if (hasRequests() ? hasCome(askedAt + spacingNanos) : loop.nanoTime() - askedAt >= IDLE_NANOS) {
-      ask(takeRequests());
+      ask(takeRequests(ENTRY_BYTES));
     }
   }
 

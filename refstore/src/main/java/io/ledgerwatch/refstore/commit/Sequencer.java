@@ -20,6 +20,7 @@ final class Sequencer extends Tenure {
   private static final long ENTRY_SPACING_NANOS = Duration.ofMillis(4).toNanos();
 
   private static final int WORTH_AN_ENTRY_BYTES = 16 << 10;
+  private static final int ENTRY_BYTES = 5 << 18;
   private static final Duration CLOCK_PERIOD = Duration.ofMillis(20);
 
   private final Resolver resolver;
@@ -89,7 +90,7 @@ final class Sequencer extends Tenure {
         && (waitingBytes() >= WORTH_AN_ENTRY_BYTES || hasCome(nextEntryAt))) {
       nextEntryAt = loop.nanoTime() + ENTRY_SPACING_NANOS;
       resolver.goBack().ifPresent(proposal -> propose(proposal, committed -> {}));
-      List<Request> requests = takeRequests();
+      List<Request> requests = takeRequests(ENTRY_BYTES);
       requests.replaceAll(request -> lostReplies.thin(request, resolver.switches()));
       Resolver.Resolved resolved = resolver.resolve(requests);
       if (resolved.head().isEmpty()) {

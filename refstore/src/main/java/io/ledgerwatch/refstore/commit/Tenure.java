@@ -19,7 +19,6 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
  */
 abstract class Tenure {
   private static final int ENTRIES_IN_FLIGHT = 16;
-  private static final int ENTRY_REQUEST_BYTES = 1 << 20;
   private static final Duration STEP_DOWN_TIME = Duration.ofSeconds(1);
 
   final Loop loop;
@@ -89,10 +88,11 @@ abstract class Tenure {
     return inFlight == 0;
   }
 
-  /** As many as one entry holds. */
-  final List<Request> takeRequests() {
+  /** The requests for one entry: at least one, and further ones while they fit in so many bytes. */
+  final List<Request> takeRequests(int mostBytes) {
     List<Request> requests = new ArrayList<>();
-    for (int bytes = 0; bytes < ENTRY_REQUEST_BYTES && !waiting.isEmpty(); ) {
+    long bytes = 0;
+    while (!waiting.isEmpty() && (bytes == 0 || bytes + waiting.element().bytes() <= mostBytes)) {
       Request request = waiting.remove();
       requests.add(request);
       bytes += request.bytes();
