@@ -79,3 +79,28 @@ It showed as damage to two accounts whose balances were right. A chain of counte
 Listing each gateway as a copy gave a pass "on three replicas" for a store that had one. So all gateways are one copy, and new connections take turns among them. A database with no sequence takes its ids from the monotonic clock of the one machine that writes. Clocks of several machines could put a hot row's commits in the wrong order.
 
 The first example for Apache Ignite 3 stalled after a kill. Its thin driver let a dead connection roll back, so the adapter kept that connection and stayed with the dead gateway. Asking the client whether it had a connection did not mend that, because it gave none even after the node was back. Now a connection fails to roll back once it has met a network error. The trimming of cuts also took a table lock, which a heartbeat nearly always held, so the driver deletes them one by one. After one kill, snapshots still timed out for a minute. We suppose that they waited for the dead node's open transactions.
+
+## Seeds and real faults
+
+Each campaign had three servers, 2,000 accounts, 80 transfers a second, one worker node, one auditor and no ingredients. Every seed paused the leader for 3 s, failed it over, and then had the two or so moves that the campaign drew, each of 1 to 4 s. The servers' files were in memory, on four shared cores. All 150 seeds passed.
+
+| store | commit | seeds | kills, pauses, failovers | transfers verified |
+|---|---|---|---|---|
+| PostgreSQL 15.18 at `wal_level = replica`, with no `REPLICATION`, behind HAProxy | 07756b47 | 68101 to 68130 | 44, 53, 34 | 51,411 |
+| the same, after the mending of stray connections | 97f31a53 | 69101 to 69130 | 43, 54, 37 | 41,464 |
+| MariaDB 10.11.19, semi-synchronous, with no right to the binlog | 1bc165c0 | 68201 to 68230 | 52, 56, 34 | 62,092 |
+| PostgreSQL 12.3, throwaway | 97f31a53; the first five on a build from shortly before | 68301 to 68330 | 28, 38, 31 | 46,944 |
+| MySQL 8.0.33, throwaway and semi-synchronous | 07756b47 | 68401 to 68430 | 32, 42, 30 | 91,412 |
+
+The throwaway clusters also had partitions, isolations, slow links and power losses. Two earlier starts ran all four campaigns at once, and were stopped for their pace after ten seeds in all, which had passed. A seed then took about 110 s, against 30 s with two campaigns at once.
+
+On each of the four, with an ordinary login, four real faults were made once. Each finding was held against `psql` or `mysql`.
+
+| fault | finding | what the client showed |
+|---|---|---|
+| an asynchronous failover | `lost-history` | The named transfer was the first in the old writer's cuts that the new writer's lacked. |
+| lost updates, in the style `read-write` | `wrong-amount` | The named commit was the first whose legs did not add up to 0, and all such commits added up to the change in `sum(balance)`. |
+| a trigger that drops a leg | `wrong-amount` | the same |
+| a balance changed by hand | `stray-write` on PostgreSQL, `damaged-row` on the others | The sum was off by the edit, and the finding named its account. |
+
+On PostgreSQL 15.18 at 97f31a53, a run of 20 minutes passed with 120,019 transfers. Measured once a minute, the journal always took 120 kB, and the cuts between 184 and 200 kB.
