@@ -248,3 +248,45 @@ the closing open by delaying one copy's history while the store's own client rea
 - It took Patroni's first timeline to be 1, and a sharded MongoDB's "committed by" for no answer.
 - It wanted a snapshot at every `verified_through`. A finding with bounds takes that back to `good_through`, as documented. Only such a lowered claim is now exempt.
 - It wanted a replay to be the same word for word with two copies' names swapped. Two copies gave a failed check the same rows, and only a name can choose which to quote. That one name is now ignored.
+
+## Operations, journals and warm seeds
+
+The check still worked on 0.6.0, but its model knew only transfers of two or three accounts, stores with a log, and single runs.
+[The list of new promises](../tools/promises/PROMISES.md) says what it now holds against a record, and what it does not.
+
+The recorder sits below the wrapper that shows an absent hold as 0, so the model sees the real inserts, deletes and reads. It learns each hold's partner from
+those reads. For write skew on PostgreSQL, it replays the placings in the order of the members' own WAL, and so finds the first breach without the harness.
+
+### Recording a warm process
+
+| option | result |
+|---|---|
+| The recorder in `store.jars`, as before | Such a plan starts every node cold, so it would have tested nothing. |
+| A switch in the product that keeps such nodes warm | Reasoned only. It would be a switch for one test, and the check would run another path than a user's. |
+| A Java agent | Chosen. The product is unchanged. The recorder no longer keeps its file open, since a process with an open file serves no further seed. Seven or eight of the eight nodes were warm in each later seed. |
+
+### What it found
+
+These runs had four cores for two or three runs at once, at load averages of 200 to 500. None passed wrongly, and none raised a false alarm.
+
+| finding | how it showed | cure |
+|---|---|---|
+| A live report called every copy verified beyond a commit that broke a limit. | 84,724,472 was claimed, and the breach was at 84,641,312. The claim was withdrawn with the finding. | With shared limits, a copy is verified only as far as all are. |
+| A sound run of the kind `sql` ended as `unsettled-read`. | A balance went from 20 to 16 and back, and a read of 20 was doubted. The audit was 30 s behind. When it caught up in one step, it dropped the history that would have cleared the read. The cause was worked out from the run's folder and the code. | The wait counts from the newest window, and not from the verified one. |
+| The time unread, an upper bound, was too short. | 11.7 s for 14.1 s, and 15.1 s for 16.9 s. The facts had a lone sweep inside the outage, where the record had no read. Each time a node had just restarted, and its first read came 2 to 3 s after that date. | A restarted node dates no read until further word has left its time alone for a second. That is no proof: word that is always equally late still misleads it. A proof needs the lead auditor to echo each node's own clock. |
+| An entry's upper bound depended on the copies' names. | 962, and 961 with two names swapped. Both were true. | The earliest wrong read of that row on any copy gives the bound. |
+| A second run on one etcd ended its `make-mirror`. | The old rows were deleted in one revision, which `make-mirror` replays as one transaction of over 128 operations. Every later seed was `opening-incomplete`. | Rows are deleted by the hundred. |
+
+Two results were left as they were:
+
+- `ops-postgresql-restored` once gave right bounds and an exact count, but no commit. The audit's windows had not reached the first lost commit when the store was killed,
+  though some reader on that node had been shown it. The model cannot tell those readers apart, and it was not loosened.
+- `ops-hot-100-workers-lost` was `too-little-load` twice, with 1,183 and 2,150 commits of the 4,100 that it needed. With five legs on 100 accounts and lost replies, 99% of the attempts abort.
+  With no fault, 97% did, and 15,153 committed in 8 s.
+
+### Where the check was wrong
+
+- It counted a read of a hold's partner among the last two writes that a chain may follow.
+- It took a ledger's escrow accounts to come and go like other holds.
+- The campaign on a standing cluster first used etcd with a mirror. The model does not know how a commit with no reply is confirmed beside a borrower, with no fence,
+  so it objected to 866 settlements. That campaign now uses the kind `sql`, and **lost replies beside a borrower are still not held against a record**.
