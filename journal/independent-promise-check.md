@@ -290,3 +290,29 @@ Two results were left as they were:
 - It took a ledger's escrow accounts to come and go like other holds.
 - The campaign on a standing cluster first used etcd with a mirror. The model does not know how a commit with no reply is confirmed beside a borrower, with no fence,
   so it objected to 866 settlements. That campaign now uses the kind `sql`, and **lost replies beside a borrower are still not held against a record**.
+
+## Results on 0.6.0
+
+The build was 97f31a53, which has the five cures above. Four runs at once shared 14 cores, at load averages of 60 to 170, with their folders in memory.
+**93 of 98 single runs and 3 of 4 campaigns held every column. No run passed wrongly, and none raised a false alarm.** Each scenario ran once, and `warm-sql` twice.
+The other 270 or so scenarios were not run, among them the full load, the overloads and the losses of power.
+
+| set | held |
+|---|---|
+| `--operations` | 21 of 22 |
+| `--journal` | 10 of 11 |
+| `--warm` | 3 of 4 campaigns, with all of their 12 seeds |
+| `--quick` | 32 of 32 |
+| 14 of `--managed` | 11 of 14 |
+| 19 others, most on real stores | 19 of 19 |
+
+| did not hold | column | what happened |
+|---|---|---|
+| `warm-sql`, both times | `ends` | The harmed seed had its finding within seconds, and its close had not ended after 300 s. The entry stayed a `wrong-read`, though the rows were stored. The lead auditor was paused during the search. The cause was not found. On an earlier build and starved cores it had held once, and eight single runs with such faults all ended within 24 s. |
+| `journal-postgresql` | `outage` | The store had no leader for 2.5 s, and was given 1.0 s. Two log nodes were killed at that moment, and the rest was put down to the harness. The lead auditor's own failed tries count only from 2.5 s. A simulation shows it for an outage of 2.2 s, and not for one of 2.5 s. |
+| `mysql-group` | `outage` | One outage of 6.4 s was reported as two, of 0.7 and 5.7 s. The cause was not looked for. |
+| `ops-hot-100-workers-lost` | `verdict` | `too-little-load` for the third time, with 3,677 commits of 4,037. |
+| `patroni-asynchronous` | `3` | The commit and the count were right. The entry blamed no copy and gave both `sides`, as the manual now allows. The model does not know that field. |
+| `mongodb-shard-w1` | `3`, `lost` | The count was right and was called a lower bound, and the commit had only bounds. The manual allows both for a shard. The model does not. |
+
+The model was not loosened for the last two, so they can fail again. The doctored runs of `--short`, `--operations` and `--warm` were all objected to.
