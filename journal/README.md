@@ -128,7 +128,8 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 |---|---|---|
 | [The multi-version table](multi-version-table.md) | Current rows, and a log of changes with their earlier values. | The log is now [kept encoded](path-of-a-row-in-the-store.md). |
 | [The path of a row in the store](path-of-a-row-in-the-store.md) | History is kept as it is sent, the sequencer only checks conflicts, and the relative style needs no table. | |
-| [The commit pipeline](commit-pipeline.md) | Four Raft entries in flight. | Now [eight](path-of-a-row-in-the-store.md). |
+| [The last step towards twice the rate](twice.md) | A large machine's nodes get larger young heaps, more compilers and more in flight. | |
+| [The commit pipeline](commit-pipeline.md) | Four Raft entries in flight. | Now [sixteen](twice.md). |
 | [Failover](commit-failover.md) | Followers ask a silent leader, and do not wait for Raft's timer. | |
 | [Commit node restarts](commit-node-restarts.md) | After any start, a node asks its peers before it votes. | |
 | [Trimming the commit log](commit-log-trimming.md) | Snapshot an old state, behind every storage node. | |

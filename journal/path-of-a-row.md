@@ -66,6 +66,7 @@ Three runs each, side by side on one machine of 32 AMD EPYC cores, with cores gi
 The host was crowded during those six runs. Both plans lose their load at the start: the first minute runs at about a third of the rate.
 The likely cause is that eight JVMs compile on the same two cores, which took 40 to 50 CPU-seconds in the first two minutes of like runs. A whole night would spread that loss, but none was run.
 Code that a restarted node need not compile again would gain more here than any further work on rows.
+On a quiet host, a later build [passed both plans](../docs/performance.md#at-60000-transfers-a-second) three times out of three. There 0.5.0 passed on four cores too, so the host explains much of the difference.
 
 The waits were measured with eight cores for each run, at skew 0.6. These are the slowest 1% in milliseconds, as the median and range of three runs, which all passed.
 

@@ -117,3 +117,9 @@ Commit 4a4ed96e makes 64 appliers the default, for their 12%. **It is not in the
 
 The audit never set the pace. Runs this short lose an eighth to the close, of 3 to 4 s, and more to their first 4 s. Once warm, batches commit about 105,000 a second, with 15 cores in the primary's backends.
 With `"transaction"` half the cores are idle, and most writers wait for a standby.
+
+## Two minutes against pgbench, in 0.6.0
+
+Short runs were thought to understate the share, since they count the warm-up. But pgbench also gains from a longer run, and the share stayed at 67%; [the manual](../docs/performance.md#postgresql) has the rates.
+Even the last 20 s of a run commit only about 23,000 a second. A committed transfer costs about 0.53 ms of the servers' CPU and 0.2 ms of the harness's, where pgbench's costs the servers 0.32 ms. A tenth of the attempts abort, and pgbench has no conflicts. Nothing was changed for this.
+In one of the three runs with a journal, half of the attempts aborted, at the same verified rate. The cause was not looked for.

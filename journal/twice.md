@@ -29,6 +29,19 @@ Thousands verified a second in 60 s, on 32 AMD EPYC cores. The three builds ran 
 So they gain 9% together, for 17 GB, and the worst second waits longer. A machine with less memory keeps the smaller heaps.
 Each change was first tried by itself in runs of 20 s, but those figures were lost with the machine that held them.
 
+A later series ran commit 97f31a53 against 0.5.0 on a crowded host. Each cell has the thousands verified a second for the usual plan and for one with another seed, bank and skew, then the seconds that the cores waited for the host during both.
+
+| build | first round | second | third |
+|---|---|---|---|
+| 0.5.0 | 350 and 375; 1,483 s | 644 and 584; 560 s | 768 and 535; 637 s |
+| 97f31a53 | 885 and 854; 1,023 s | 1,553 and 1,534; 1 s | 1,129 and 1,271; 851 s |
+
+Its one quiet round is no quicker than the build before these changes was on the other machine. The 9% rests on three pairs of runs, whose ranges overlap. **Twice is not shown: the medians give 1.99 and 1.75.**
+
+## What stands in the way
+
+The first ten seconds still run at under three fifths of the later rate, while the JVMs compile. Three attempts in ten abort, against 18% in 0.5.0, so more in flight buys little. A transfer takes 14 µs with start-up, against a roofline of 6; [the store's entry](path-of-a-row-in-the-store.md#the-result-and-each-role-beside-its-roofline) has each role, as it was before these changes.
+
 ## Larger entries for a fleet
 
 On 300 machines, a carrier took at most 1 MB of requests for each answer of the resolver, which allows about 2,000,000 attempts a second. The rate also dipped after 30 s, as if a heap grew.

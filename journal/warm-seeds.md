@@ -54,7 +54,7 @@ The same plan on four cores of a busy machine, in seconds. Each figure is of two
 
 The close had a watch of its own on the launcher's pulse. It took the first pulse that it saw for a new one, and so waited 2 s in every run with drawn faults.
 
-On a cluster of three that stayed up, 5.5 and 5.9 s passed between one seed's load and the next's, before that last change. The aim is 5 s, and it was not measured again.
+On a cluster of three that stayed up, 5.5 and 5.9 s passed between one seed's load and the next's, before that last change. Later, with streams that end with their store and the launcher's sign of life every 8 s in place of 3, it was 4.2, 3.3 and 2.2 s on eight cores, and 3.9 s on two. Those changes were not timed apart. The aim is 5 s.
 
 The first 82 seeds of a campaign, two at a time with 6 s of load, all passed. Over 40 runs each, a launcher's resident memory went from about 200 to 245 MB, an auditor's from 160 to between 170 and 195 MB, and a worker node's from 142 to 175 MB. So it still grows by up to 1 MB a run, and the cause was not looked for. No process serves more than 200 runs.
 
@@ -88,6 +88,18 @@ The aim was three times the faults of 0.5.0 on 32 cores. A seed is mostly load a
 
 The machine was overloaded, with hundreds of threads waiting for a core or the disk. No job reached a second seed, and nearly all runs were inconclusive. The likely cause is that a run is nearly idle while its cluster forms, so the patch doubled the runs before the first eight had started their JVMs.
 
-The guess that 0.5.0 leaves half of such a machine idle was wrong too: eight runs keep it 79% busy, and write 300 MB a second. So three times needs a run of under 70 CPU-seconds in all, and less writing. **The aim is missed, and warm seeds at eight runs were not measured on 32 cores.** A next try should add one run only after a warm run has ended, and spare a run that passes the copying of its disks.
+The guess that 0.5.0 leaves half of such a machine idle was wrong too: eight runs keep it 79% busy, and write 300 MB a second. So three times needs a run of under 70 CPU-seconds in all, and less writing. A next try should add one run only after a warm run has ended, and spare a run that passes the copying of its disks.
 
 The built-in plan took 15.0 to 15.1 s there, against 15.0 to 17.2 s for 0.5.0, so the aim of 13 s is missed too.
+
+## One more run at a time: 1.55 times
+
+A campaign now adds a run only when one has ended, and only if the cores would stay under 85% busy. `python3 tools/bench/campaign.py --seconds 220 --skip 100`, in turn on 32 cores. All 190 runs passed. The host was crowded during the first round.
+
+| | faults an hour after the start | with the start | CPU-seconds a run | MB written a second | runs at once |
+|---|---|---|---|---|---|
+| 0.5.0 | 1,030, 1,904, 1,885 | 1,151, 1,742, 1,708 | 210, 157, 163 | 162, 274, 268 | 8 |
+| 0.6.0 | 2,154, 3,063, 2,922 | 1,769, 2,475, 2,430 | 157, 130, 134 | 90, 139, 139 | 8 or 9 |
+
+**The aim of three times is missed.** Eight warm runs already keep 24 cores busy, so hardly any is added, and the gain is that of shorter seeds. The auditors take 6.2 cores, PostgreSQL 4.5, the launchers 3.8, and log and worker nodes 2.5 each. Two fifths of it all is in the kernel.
+What stands in the way is the cost of a nearly idle harness. At 100 transfers a second it takes one core on that machine, as it did in 0.5.0.
