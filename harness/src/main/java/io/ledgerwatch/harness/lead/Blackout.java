@@ -7,7 +7,8 @@ import java.time.Duration;
 
 /**
  * The latest long time in which this node kept trying to write to the store, and nothing committed.
- * It dates an outage that no worker was there to see, also one from before this node led.
+ * It dates an outage that no worker was there to see, also one from before this node led. A time is
+ * long if it is far longer than the last write took, so that a slow link makes no outage.
  *
  * <p>It also keeps the latest stretch with no such time. That shows that another node, which blames
  * the store for a part of the stretch, was only cut off.
@@ -19,7 +20,11 @@ final class Blackout {
   /** A time this long in which the node did not run is no wait: the answer may have been there. */
   private static final long ASLEEP_NANOS = Duration.ofMillis(Spans.LEAST_GAP_MILLIS).toNanos();
 
-  private final long leastNanos;
+  private static final long SHORTEST_NANOS = Duration.ofMillis(Spans.LEAST_GAP_MILLIS).toNanos();
+  private static final int USUAL_WRITES = 4;
+
+  private final long reachNanos;
+  private long leastNanos;
   private long awakeAt;
   private long sleptNanos;
   private boolean trying;
@@ -31,8 +36,10 @@ final class Blackout {
   private long servedFrom;
   private long servedTo;
 
-  Blackout(long leastNanos) {
-    this.leastNanos = leastNanos;
+  /** A wait of {@code reachNanos} is long, however slow the writes before it were. */
+  Blackout(long reachNanos) {
+    this.reachNanos = reachNanos;
+    leastNanos = reachNanos;
   }
 
   void awake(long now) {
@@ -62,7 +69,9 @@ final class Blackout {
   void committed(long sentAt, long now) {
     tried(now);
     trying = false;
-    if (!wasServed || now - servedTo >= leastNanos) {
+    leastNanos = Math.min(reachNanos, SHORTEST_NANOS + USUAL_WRITES * (now - sentAt));
+    boolean endsAWait = from != to && to == now;
+    if (!wasServed || endsAWait || now - servedTo >= reachNanos) {
       servedFrom = now;
       servedTo = now;
     }

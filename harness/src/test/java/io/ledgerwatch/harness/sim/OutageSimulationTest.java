@@ -97,7 +97,21 @@ class OutageSimulationTest {
     Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.ADAPTER_HOLDS_BACK));
   }
 
+  @Test
+  void aShortOneKeepsItsLengthIfTheLogDiesMeanwhile() {
+    Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.LOG_DIES));
+  }
+
+  @Test
+  void aShortStandstillKeepsItsLengthIfTheLogDiesMeanwhile() {
+    Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.LOG_DIES_IN_A_PAUSE));
+  }
+
   private enum Trouble {
+    /** The store is out for 2.2 s, and the log nodes are killed after 0.9 s. */
+    LOG_DIES,
+    /** The same, but the store stands still, and refuses nothing. */
+    LOG_DIES_IN_A_PAUSE,
     /** The store is never out, but its adapter declines to write. */
     ADAPTER_HOLDS_BACK,
     /**
@@ -178,7 +192,18 @@ class OutageSimulationTest {
               spec.logGroups().forEach(group -> group.forEach(this::freeze));
               return;
             }
+            if (trouble == Trouble.LOG_DIES_IN_A_PAUSE) {
+              resumed = new CompletableFuture<>();
+              after(900, () -> spec.logGroups().forEach(group -> group.forEach(this::restart)));
+              after(outMillis(), () -> resumed.complete(null));
+              return;
+            }
             out = true;
+            if (trouble == Trouble.LOG_DIES) {
+              after(900, () -> spec.logGroups().forEach(group -> group.forEach(this::restart)));
+              after(outMillis(), () -> out = false);
+              return;
+            }
             String leader = leader().orElseThrow();
             if (!trouble.hangs()
                 && trouble != Trouble.LOAD_ENDS
@@ -195,6 +220,7 @@ class OutageSimulationTest {
         case BRIEF -> 600;
         case ROUNDS_HANG -> 900;
         case TRICKLE_HANGS -> 2000;
+        case LOG_DIES, LOG_DIES_IN_A_PAUSE -> 2200;
         case PAUSED_WITH_NO_LOG -> 4000;
         default -> OUT_MILLIS;
       };
@@ -210,6 +236,11 @@ class OutageSimulationTest {
     private void cutOff(String node) {
       world.isolate(node, true);
       after(CUT_MILLIS, () -> world.isolate(node, false));
+    }
+
+    private void restart(String node) {
+      world.node(node).kill();
+      after(CUT_MILLIS, () -> boot(node));
     }
 
     private void freeze(String node) {
