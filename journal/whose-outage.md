@@ -21,3 +21,13 @@ If every node that can lead is cut off from the store, and the workers cannot lo
 
 A tester saw two pauses of the reference store, while log nodes were cut off, reported as over a second longer than the pause. No independent client ran beside them, and the store needs time to elect a leader after a pause.
 With such a client, two pauses of 4 s were gaps of 4.3 s each, and the report gave 4.3 and 4.6 s. In 24 simulated runs the report was within half a second. So nothing was changed, and the simulation is kept as a test.
+
+## A short outage during which the log dies
+
+The promise check saw a store with no leader for 2.5 s, of which the report gave the store 1.0 s. Two log nodes had been killed at that moment, so the workers stopped asking. The lead auditor's own tries counted only after 2.5 s, the time after which it takes the store to be out of reach.
+
+| option | outcome |
+|---|---|
+| Count a try that the store refused at once | Not built. A store that stands still refuses nothing. |
+| Count every wait of half a second | Not built. Behind a slow link every heartbeat takes that long. |
+| Count a wait of half a second plus four times what the last write took, and 2.5 s at the most | Chosen. Simulations of a refusing store and of one that stands still are right to half a second. |
