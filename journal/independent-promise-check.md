@@ -316,3 +316,5 @@ The other 270 or so scenarios were not run, among them the full load, the overlo
 | `mongodb-shard-w1` | `3`, `lost` | The count was right and was called a lower bound, and the commit had only bounds. The manual allows both for a shard. The model does not. |
 
 The model was not loosened for the last two, so they can fail again. The doctored runs of `--short`, `--operations` and `--warm` were all objected to.
+
+The reference store's commit path changed once more after that. On 9f36bb74, six of these scenarios that run on it were repeated, and all held.
