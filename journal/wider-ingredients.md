@@ -42,7 +42,7 @@ None of these was written for a bug that we knew. In their first minutes they me
 |---|---|---|
 | PostgreSQL 17.0 and 18.6, and not 15.20 | After a `MERGE` has routed an insert to a partition with another order of columns, the transition table of its next update holds the inserted row. | `post-by-merge` |
 | PostgreSQL 17.0 | The books of an inherited table go wrong, and a backend crashes. We did not narrow it down. | `vouchers` |
-| MySQL and MariaDB | [five bugs](../docs/mysql-wrong-rows.md) | |
+| MySQL and MariaDB | [four bugs](../docs/mysql-wrong-rows.md) | |
 | MySQL 9.6.0 | An online rebuild beside partial updates of long JSON documents fails with "Index PRIMARY is corrupted". No row is wrong, so no run fails. | `alter-invoices` |
 
 By hand we also saw, on PostgreSQL 15.20 and 18.6, that a row which a `MERGE` moves to another partition is in no transition table if that `MERGE` only has update actions. No ingredient does that.
