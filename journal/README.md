@@ -196,6 +196,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 - [A campaign draws ingredients](ingredients.md)
 - [Ingredients on MySQL, MariaDB, etcd and MongoDB](ingredients-on-other-stores.md)
 - [More of each manual, and a draw that remembers](wider-ingredients.md)
+- [Measuring campaigns on published bugs](real-bugs-measured.md)
 - [Statements, and tables with rules of their own](statements-and-further-tables.md)
 - [Answers in hand](answers-in-hand.md)
 - [Rivals that race](rivals-that-race.md)
