@@ -72,7 +72,7 @@ BUGS = [
         "postgresql-17.0",
         ("merge.*",),
         MONEY,
-        control="postgresql-15.20",
+        control="postgresql-18.6",
         rivals=UNION,
     ),
     Bug(
