@@ -318,3 +318,5 @@ The other 270 or so scenarios were not run, among them the full load, the overlo
 The model was not loosened for the last two, so they can fail again. The doctored runs of `--short`, `--operations` and `--warm` were all objected to.
 
 The reference store's commit path changed once more after that. On 9f36bb74, six of these scenarios that run on it were repeated, and all held.
+
+The short outage of `journal-postgresql` was then [mended](whose-outage.md#a-short-outage-during-which-the-log-dies), which was the last change to the product. On 653ee595, twelve scenarios and the campaigns `warm-postgresql` and `warm-reference` were repeated, and all 20 runs held. `journal-postgresql` and `mysql-group` were among them.
