@@ -252,7 +252,7 @@ the closing open by delaying one copy's history while the store's own client rea
 ## Operations, journals and warm seeds
 
 The check still worked on 0.6.0, but its model knew only transfers of two or three accounts, stores with a log, and single runs.
-[The list of new promises](../tools/promises/PROMISES.md) says what it now holds against a record, and what it does not.
+The list of new promises, `tools/promises/PROMISES.md` in the source, says what it now holds against a record, and what it does not.
 
 The recorder sits below the wrapper that shows an absent hold as 0, so the model sees the real inserts, deletes and reads. It learns each hold's partner from
 those reads. For write skew on PostgreSQL, it replays the placings in the order of the members' own WAL, and so finds the first breach without the harness.
