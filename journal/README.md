@@ -12,7 +12,9 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Many legs, holds and shared limits](operations.md) | An absent hold is shown to every check as a balance of 0. A limit is checked backwards from each snapshot. | |
 | [A count says "at least"](counts-say-at-least.md) | A loss is not called exact where disks may have gone back together, or the slots may be an earlier run's. | |
 | [Whose outage](whose-outage.md) | Heartbeats that commit refute the word of a node that was cut off. | |
+| [Whole outages](whole-outages.md) | Only an acknowledgement parts two outages. | |
 | [The last call in a busy fleet](last-call-in-a-fleet.md) | Only a few silent auditors are asked again at a time. | |
+| [A leader that is too busy to close](a-busy-leader.md) | Fences, settlements and first lists no longer reach the leader again and again, and a busy leader keeps the lead. | |
 | [Witnesses](witnesses.md) | One function gives the verdict, and a pass must cover every node's marks. | |
 | [Gaps in history](gaps-in-history.md) | The store's own tokens tell a replaced history from a lost one, and gaps are computed. | |
 | [Copies off the chain](copies-off-the-chain.md) | A copy that shows no more heartbeats is read as it is now. | |
@@ -41,6 +43,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [What a follower can hide](what-a-follower-can-hide.md) | Four cases that no observer can know are stated as not checked. | |
 | [Facts cost what changed](facts-cost-what-changed.md) | Facts travel in slices that are hashed once, and a fault is one record. | |
 | [Large banks](large-banks.md) | The feed's owner lends its changes, so that all auditors scan. | |
+| [Slow scans in slices](slow-scans-in-slices.md) | A slow snapshot is read in a fixed order, and each slice is judged as it comes. | |
 | [A plan's own checks](own-checks.md) | A failed query gives rows and bounds, and names no commit. | |
 | [Checks run as the ledger's role](checks-run-as-the-role.md) | On PostgreSQL no check ever has the login's rights, and one that would see fewer rows is refused. | |
 | [Cheaper reading](cheaper-reading.md) | What each change to the readers and to listing history gained. | |
@@ -56,6 +59,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [The log by sequence number](log-by-sequence-number.md) | Read the log by stream and sequence, and count a loss from running totals. | |
 | [Lost log disks](log-lost-disks.md) | An empty node counts as wiped until told otherwise, and no stream id comes twice. | |
 | [The log's protocol](log-protocol.md) | Opening, sealing and catching up, with the reason for each step. | |
+| [Stints](stints.md) | A worker goes on in an old stream, so that faults add no slots and no closures. | |
 | [The log's speed](log-speed.md) | Send fewer messages; they cost more than records. | Measured before [the log by sequence number](log-by-sequence-number.md). |
 | [Late replies](late-replies.md) | A call reads its socket once more before it times out. | Extended by [replies on disk](replies-on-disk.md). The miss that it leaves open led to [reads as evidence](reads-as-evidence.md). |
 | [Replies on disk](replies-on-disk.md) | A reply goes to the worker's own disk first. | |
@@ -117,6 +121,7 @@ figures are of that code. [The manual](../README.md#manual) describes today's pr
 | [Outages and trends](outages-and-trends.md) | A trickle dates an outage's end, and a trend ignores what is within a figure's resolution. | |
 | [Naming an unread commit](naming-an-unread-commit.md) | A commit that is lost before its WAL is read keeps its bounds; five ways to name it were weighed. | |
 | [Warm seeds](warm-seeds.md) | A campaign keeps its launchers and nodes from one run to the next, if each can show that the last run left nothing in it. | |
+| [Faults an hour](faults-an-hour.md) | Warm nodes inline and use huge pages, and keep the quick compiler. A campaign reaches 1.9 times the faults of 0.5.0, not three. | |
 | [Short runs, campaigns and `doctor`](short-runs.md) | Less hashing and compiling at the start, and runs that overlap; a quicker opening and shorter queues are not in the product. | |
 | [The waits of a short run](waits-of-a-short-run.md) | Nothing waits for commit nodes to close; what an idle harness does. | |
 | [Deeds](deeds.md) | What a launcher does to a node is recorded, and counts only by that record. | Made one record for each fault by [facts cost what changed](facts-cost-what-changed.md). |
@@ -188,6 +193,7 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 - [A fourth review of changed tests](fourth-review-of-changed-tests.md)
 - [A fifth review of changed tests](fifth-review-of-changed-tests.md)
 - [A sixth review of changed tests](sixth-review-of-changed-tests.md)
+- [A seventh review of changed tests](seventh-review-of-changed-tests.md)
 - [Confining a setup on MySQL and MariaDB](confining-a-mysql-setup.md)
 - [What the owed checks and saved suspicions cost](cost-of-owed-checks.md)
 - [PostgreSQL itself confines a setup and its ledger](postgresql-ledger-role.md)
@@ -197,8 +203,10 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 - [Ingredients on MySQL, MariaDB, etcd and MongoDB](ingredients-on-other-stores.md)
 - [More of each manual, and a draw that remembers](wider-ingredients.md)
 - [Measuring campaigns on published bugs](real-bugs-measured.md)
+- [A shrink that uses what the finding says](shrink.md)
 - [Statements, and tables with rules of their own](statements-and-further-tables.md)
 - [Answers in hand](answers-in-hand.md)
+- [The balances that workers are given](workers-balances.md)
 - [Rivals that race](rivals-that-race.md)
 - [Naming the first commit that a rebuilt or restored copy has lost](commits-lost-across-a-break.md)
 - [What a run owes](what-a-run-owes.md)

@@ -31,3 +31,24 @@ A process opens a connection every 100 ms until 16 in a row have reached one ser
 etcd and MongoDB are read at a position, so a lower newest position makes none of their reads wrong.
 
 Tests: `ConnectionsTest`, `BalancedFollowerTest`.
+
+## A member that strays
+
+A reader holds a copy to its past if the copy's `life` is the same before and after the read. With a journal, that token came on one connection and the rows on another. So a proxy that led one connection to the old writer, and the next to the new one, gave a false `wrong-read`. [The first mend](history-from-rows.md#a-writers-endpoint-that-strays) refused readers at the endpoint that the plan's shape showed to be the writer's. That left every other plan open to the alarm.
+
+| option | verdict |
+|---|---|
+| Refuse a reader at any endpoint that has once led to a writer | A listed server, or a reader's name, rightly goes from writer to reader. |
+| Never go back to a server that was left | If the stray comes last, the true writer is never read again. |
+| Say `mayGoBack` for good once a server has come back, as with the WAL | One stray would excuse the writer's stale reads for the rest of the run. |
+| Say it for some seconds after any change of server | PostgreSQL's identity changes at each restart, which is just when a wrong read is likely. |
+| Give each read its server's token, up to the readers | It is exact, but changes the adapters' interface and nine places that compare tokens. Not built. |
+| Change the tokens, and say `mayGoBack`, for 30 turns after a server has come back | Chosen. A move one way already changes the token, so only a return needs this. |
+
+A turn is a new connection, opened at most every 100 ms. Turns are counted and not timed, so that a process which stands still between a read and its next question still hears of the stray. The new connections also free a process that is left on the old server. They cost each process one connection to each copy every 2 s.
+
+PostgreSQL's rows come from a second pool. A snapshot is given only if its server is the one that the tokens' pool reached last, which takes no further query.
+
+A real PostgreSQL 15 had a switchover behind a proxy, beside a replica that was listed by itself. The old writer came back as a standby 1 s behind, and for 15 s the proxy led three in ten new connections there. Before the mend all three runs failed, and after it all five passed, with the kinds `postgresql` and `sql`.
+
+Tests: `ConnectionsTest`, `JournalOnServers`, `TriggerJournalTest`.

@@ -88,3 +88,14 @@ Nodes that take turns overlap less, so a small bank sees fewer races between nod
 sends [one real conflict](worker-rounds.md), and the selftest on 8 accounts at 3,000 a second holds in all 22 rows.
 
 A request that is lost breaks every chain behind it. Under `lost-replies`, 100 accounts reached 3,451 of 5,000 a second, at 13 attempts for each commit.
+
+With payments of five legs, nearly every transfer of a round is chained to every earlier one, so a round won a few dozen commits however large it was. A node that was behind drew all that it owed, and each round took 600 ms of busy cores.
+The promise check's `ops-hot-100-workers-lost` was `too-little-load` in four runs of four. So a round with an unknown outcome is now followed by one of four times what it won, and at least 64. Each round with none doubles that again. A round that only loses to another node keeps its size.
+
+| that scenario, one run each, on shared cores | cores | attempts | commits | needed |
+|---|---|---|---|---|
+| before | 2 | 197,393 | 1,143 | 5,200 |
+| after | 2 | 39,728 | 2,771 | 4,450 |
+| after | 4 | 54,299 | 7,979 | about 4,100 |
+
+Its first pass showed a mistake in the promise check, which wanted a placing of a hold with no shared limit. A bank of 100 accounts has no such hold.

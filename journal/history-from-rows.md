@@ -66,9 +66,9 @@ Thirty seeds behind HAProxy passed, and then a second stand-in failed as `wrong-
 |---|---|
 | Say `mayGoBack` for the writer's endpoint | It would excuse a writer's real stale reads. |
 | Hold each snapshot's role against the last state that the process saw | Two askers can still interleave, so it only makes the alarm rarer. |
-| Refuse a reader at the endpoint that is the only one not in `balanced_readers` | Chosen. With no writer there the run has none at all, so nothing is hidden. A plan that lists several servers is as before. |
+| Refuse a reader at the endpoint that is the only one not in `balanced_readers` | Chosen at first, and since [replaced](balancing-endpoint.md#a-member-that-strays). It guessed from the plan, so the alarm stayed beside a replica that was listed by itself. |
 
-New connections are refused as they open. Snapshots are refused too, because PostgreSQL's rows come on the usual adapter's connections, and because MySQL can demote a server under an open connection. The stand-in that had failed at its third and at its fifth failover then passed 21 in one run, whose log shows stray connections being refused.
+New connections were refused as they opened. Snapshots were refused too, because PostgreSQL's rows come on the usual adapter's connections, and because MySQL can demote a server under an open connection. The stand-in that had failed at its third and at its fifth failover then passed 21 in one run, whose log shows stray connections being refused.
 
 ## A commit that the journal loses
 

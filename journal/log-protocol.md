@@ -1,6 +1,7 @@
 # The log's protocol, and the reason for each step
 
 This is what [streams as byte prefixes](log-streams-as-byte-prefixes.md), [lost disks](log-lost-disks.md) and [reading by sequence number](log-by-sequence-number.md) came to together.
+[Stints](stints.md) came later: a worker now goes on in an old stream if it can, and what is said here of a stream's seal and closure holds for each of its stints.
 
 ## Terms
 

@@ -55,6 +55,26 @@ Every link was then slowed by 100 ms on 32 cores, for one run of each row. A rou
 Four times the slots, with twice the limit, would probably pass. That was not tried, and not made the default: every stream that ends leaves its slots in the store, so every night would pay for it. Rings that grow when a worker waits for a slot would cost only far runs.
 With 409,600 slots, `torn-replication` was reported after 3.3 s, and named exactly after 5.3 s.
 
+### The full plan passes
+
+Workers then got further streams when they run out of slots, and a limit that leaps. These runs are of that design, one for each row, with their folders in memory.
+
+| cores | load | committed a second | verdict |
+|---|---|---|---|
+| 4 | 3 minutes | 40,500 | too little load |
+| 6 | 100 s | 45,400 | too little load |
+| 8 | 5 minutes | 54,300 | pass |
+
+All three reached 55,000 or more in the end. What a short run lacks is its first 45 s. When the links slow, the stages see a queue before their distance is known, and cut to 900 a second. Each doubling then takes about 5 s, since that is how long the audit takes to answer. That was left as it is.
+
+The report put most of that time down to the store, because the load was always below a grant that had just risen. It said that the audit had held the load back for 2 to 4 s. The load is now held against the least grant of the last 3 s, and the report of the third run says 35 s.
+It also advised more accounts whenever many attempts had aborted, even if the store had only been down. Workers now count only rounds that begin within a second of a commit, and they name an outage if they have waited longest for that.
+
+### PostgreSQL behind 250 ms
+
+This does not hold. A run commits 3 transfers a second, and its close makes headway so slowly that it goes on for minutes. The audit first waits for the two threads that ask each copy for its position and tokens, at up to four round trips a question.
+We let callers share an answer, as the journal's store does. The wait then moved to the 16 threads that read history, each of which asks the catalogue several times, and the run was no quicker. So that change was dropped. The cure is one round trip for each question.
+
 ## The lead auditor
 
 - The ledger check keeps its state every 3 s between snapshots. A new leader or deputy goes on from there, and takes the snapshots that were not read yet. Before, it went back to the last snapshot that had been read, which in a large bank is up to 15 s.

@@ -107,4 +107,6 @@ A model that had not written these features wrote two ledgers from the manual al
 
 An invisible column would spare the history trigger on MySQL and MariaDB. It was not tried, since PostgreSQL has none and the manual would then need two rules.
 
+Such a row was also reported as a `damaged-row`, because a scan of the table had it and no range of numbers did. Every snapshot now reads it as a stray row, under the key that the history gives it, and the comparison of the two paths leaves it out. A real run on PostgreSQL with one such row gave two entries before, and one after, as did a run on MariaDB after the change. Several such rows share that key, so the second seems to be inserted over the first. That still gave a second entry on MariaDB. To tell them apart, every reader of a log would need the column of keys.
+
 Of the six ledgers that were refused before, one still cannot run as it is: a ledger that opens accounts during the load. No operation asks for that, and the row fails as `malformed-row`.

@@ -49,3 +49,24 @@ All of this ran on 15.18, on 8 overloaded cores that up to five runs shared. A c
 | the same of two `synchronous_commit` failures | One ran out of time at 6 faults and 20 s, after 783 s. The other, with `--jobs 3 --time 3m` and the cores nearly to itself, took 236 s, to 1 fault, 4 s and 20 accounts. |
 
 Resident memory was sampled every 15 s, and the live heap every 140 s with `jcmd PID GC.class_histogram`.
+
+## A commit that was lost after a promotion
+
+A campaign on 14.3 [lost one acknowledged transfer](real-bugs-measured.md#not-explained) between two elections. If our election had lost it, that was a false alarm. The run's folder was gone, so we had only the account of its logs.
+
+| suspect | outcome |
+|---|---|
+| The new primary took commits before it knew that it needs a standby. | It does not fit, since the commits were acknowledged only as a standby connected. Every member also has `synchronous_standby_names` from its start. |
+| A standby that was past the fork confirmed the commits by its position on the old timeline. | It does not fit. Such a standby never streams the new timeline, and the election discards a member that has more WAL than the winner. |
+| Positions were compared across timelines. | Members that did not vote are cloned, so all current data lies on one history. |
+| The new primary wrote WAL that no standby can replay. | This is it. [A script with no Ledgerwatch](../docs/postgresql-promotion-gap.md) loses an acknowledged commit in three of three tries on 14.3 and 14.5, and in none on 14.23 and 15.20. |
+
+The script's standby streamed the new timeline for 13 ms, logged an invalid record at the point of the switch, and never streamed again, as the campaign's had. `pg_waldump` would stop at the same gap, which explains why no standby's WAL seemed to have the commits.
+
+Three forms of the script lost nothing. In the first, the WAL ended with a whole record. In the second, the standby had already received the start of the incomplete record, and so read past the gap. In the third, the standby had stopped streaming before the commit was made, which then was never acknowledged.
+
+The election stays as it is. It could refuse a standby that has received more than it can replay, but that would only hide the loss for as long as the old primary lives.
+
+## A clone before the slots
+
+On 17.0, a run ended as `store-crashed` though no server had crashed. The standbys' slots had been invalidated, so the new primary had to make its own anew. The old primary's clone asked for the oldest slot's position before that, got none, and its script died on the empty number. The clone now keeps the WAL from the present position if no slot is older. `ThrowawayClusterTest` failed with the same message before.

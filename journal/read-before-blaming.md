@@ -22,6 +22,24 @@ The reading delays such a finding by one read: up to three heartbeats on a copy 
 
 The next real run of the dump still had a wrong first entry. A read had met a slot that the dump set back, and named the commit that it lacked. A stale slot on a copy that is damaged at rest now joins that entry.
 
+### When the member is gone
+
+A member that is lost 300 ms after it tears a commit cannot be read, and its entry named no commit in 4 of 4 runs of the promise check. An adapter can now promise that its history lists every write, which removes the innocent explanation.
+
+| history | promises it | why |
+|---|---|---|
+| the reference store | yes | |
+| etcd's watch | yes | Every put makes a revision. A real server listed a put of the value that the key had, and the run named that revision. A transfer also compares all its rows first, so a damaged member refuses it whole. |
+| PostgreSQL's WAL | no need | All members are audited by one history, so none can lack a write that another has. |
+| row binlogs | no | The first case in the table above is a write that a binlog left out. |
+| the oplog | no | By MongoDB's documentation, an update that changes nothing has no entry. We did not try it. |
+| the journal | no | A replica's journal says what the writer did, and its rows can be lost like any others. |
+
+We wanted `doctor` to test the promise, and wrote that check. It failed on all six stores, etcd too: in the adapter interface, a write of the expected value is only a read. So no test can make such a write through an adapter, and the check was dropped.
+
+For the other stores, the member's own history often has the answer. Its next write to that row carries the value that it replaced, which is also what a read that is rolled back would have given. That named the commit in 1 of 3 simulated seeds, where none was named before.
+In the rest, no observer could tell. The entry calls the commit the suspect, and does not fill in `first_bad_commit`, because the restored Galera node shows that the innocent case is not rare.
+
 ## A subscriber that is loaded again
 
 With the primary cleared, the subscriber was still blamed: it is taken to be atomic, and it was empty for seconds. The audit cannot tell that from damage, but the server can.
@@ -39,4 +57,4 @@ If the member took only a heartbeat, and tells of no setting, the next heartbeat
 
 The new reads shifted one seed into an older fault: a member that had skipped commits was also called a split brain, because the others lagged by two transfers at each look. It must now keep the same write in both.
 
-**Tests.** `SoundCopiesSimulationTest`, `UnlistedLegTest`, `HistoryTailTest`, `ReadRuleTest`, `GaleraOffChainIT`, `FollowersIT`.
+**Tests.** `SoundCopiesSimulationTest`, `FirstMemberGoneSimulationTest`, `OwnEtcdIT`, `UnlistedLegTest`, `HistoryTailTest`, `ReadRuleTest`, `GaleraOffChainIT`, `FollowersIT`.

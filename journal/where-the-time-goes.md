@@ -189,3 +189,38 @@ The leader's one core was full. Its stacks showed the decoding and merging of th
 A first guess was the new store code, but no load was running by then. The likely cure is to send the tallies of passed windows only to the candidates, and to count those transfers once. Neither was tried, and the bug is in the known issues.
 
 300 machines did not hold in that case, so 1,000 were not asked for. This visit took 195 core-hours.
+
+## The question for the sixth visit, written before it
+
+The leader's work for each message no longer grows with the backlog. The simulation agrees, but it leaves out the cost of rows, and 32 cores cannot carry 1,400,000 transfers a second beside 99 auditors. So only 300 machines can answer this: with a third of the harness and the leader cut off at `"max"`, is a bug named within 15 s, does the close end, and does a sound run pass? If all of that holds, does the main job hold on 1,000 machines?
+
+## The sixth visit
+
+It had two parts, each on 300 fresh machines. The cut came 20 s into the load and lasted 30 s, and the bug was `lost-acked-commit`. Each row is one run.
+
+| build | load | bug | result | leaders after the cut | the close |
+|---|---|---|---|---|---|
+| `e58083cc` | `"max"` | yes | reported in 8.5 s, named in 12.1 s, proven first | 4 | 126 s |
+| `e58083cc` | `"max"` | no | **inconclusive**: a deputy ran out of heap | over 8 | 81 s |
+| `93e9a49d` | `"max"` | yes | reported in 6.2 s, named in 14.4 s, proven first | not counted | 84 s |
+| `93e9a49d` | `"max"` | no | passed, with 580,220 verified a second | 1 | 4 s |
+| `93e9a49d` | 60,000 a second | two | both reported within 2.0 s, named in 7.9 and 8.5 s, proven first | not counted | 39 s, of which 22 s waited for the cut to end |
+
+The first build ended the close, but did not end its cause. Of 576 stacks of its leaders, about 90 decoded the deputies' reports and 75 checked the signatures of incoming frames, because every report repeated the positions of 229,000 fences. Meanwhile each new leader let the load run on, though nothing had been verified for 65 s, until 50,000,000 transfers waited and one deputy's heap was full. The second build keeps fences away from the leader, and pauses the load for the deputies' heaps.
+In the sound run that passed, the load took 117 s in place of 60. The readers of single rows had fallen behind during the cut, the grant fell to 94,000 a second, and it then rose by only a tenth every 2 s.
+
+With no fault, three runs of `93e9a49d` verified 1,698,032, 1,105,114 and 1,459,973 a second, so the median misses the aim again. In the slowest, the readers of single rows set the pace for most of the minute. In the two slower runs a commit group also changed its leader, and in one of them Java logged a pause of the whole machine. The gauge of the readers was left alone, because a looser one would leave more commits unread.
+
+1,000 machines were then asked for, and refused: no more than 500 were to be had. This visit took 165 core-hours.
+
+## The question for the seventh visit, written before it
+
+A run of 60 s spends a quarter of its load at half the rate, while Java compiles, and one stall decides its figure. What do 300 machines verify over 120 s, by the median of three runs, and does the newest build still name a bug within 15 s under the cut? The figures for 60 s stand, whatever the answer is.
+
+## The seventh visit
+
+The build was `8ce2a42d`, on 300 fresh machines. Three runs of 120 s passed, and verified 1,535,376, 1,733,316 and 1,508,905 a second. So the aim is met over two minutes, narrowly, and not over one. No run of 60 s was made on these machines, so the two series do not show what the longer load gains by itself.
+In the first two runs the audit set the pace for nine tenths of the time, and its slowest stage was the readers of single rows. They are the next ceiling.
+
+Under the cut, `lost-acked-commit` was reported after 4.0 s and named after 5.3 s, and the run ended 13 s after the cut had healed. That was the first run on these machines, and it averaged only 870,000 a second. So it does not show how much of the gain over the sixth visit is due to the last two changes.
+On one machine the sampler failed as a node ended under it, which is mended. This visit took 78 core-hours.

@@ -277,6 +277,7 @@ A size, a number, a name or an option:
 
 Since 0.4.0, by harm alone:
 
+- [A copy that was only given a wrong balance was blamed](carried-error-blamed-a-copy.md)
 - [A lender's fault hid its borrower's](borrowers-own-fault-hidden.md)
 - [A borrower got a second entry after a loss](borrowers-second-entry-after-a-loss.md)
 - [One entry replayed as two](entry-replayed-as-two.md)
@@ -388,6 +389,7 @@ A size, a number, a name or an option:
 
 Since 0.4.0, by harm alone:
 
+- [A scan that crashed PostgreSQL was repeated every second](decoder-crashed-the-server.md)
 - [check started a user's program](check-started-an-adapter.md)
 - [Throwaway Galera handed a path with an apostrophe to a shell](galera-path-in-a-shell.md)
 - [A left process filled a file that had no name](hidden-file-filled-the-disk.md)
@@ -577,6 +579,7 @@ A size, a number, a name or an option:
 
 A guess was taken for a fact:
 
+- [A close searched each new snapshot, and never ended](close-searched-each-new-snapshot.md)
 - [Under overload the rate dipped below a third of what the audit could carry](overload-cut-too-deep.md)
 - [A new leader is slow to catch up at a million a second](new-leader-at-a-million.md)
 - [The lead auditor kept every window of a slow run](windows-piled-up-at-a-low-rate.md)

@@ -1,6 +1,6 @@
 # Damage at rest is reported late when scans are slow
 
-**Found by** the simulation. **Ended for scans that do not slow each other down.**
+**Found by** the simulation. **Ended, but for the first snapshot after scans slow suddenly or an auditor is lost.**
 
 **How it shows.** With scans of 22 s, damage waits for one scan to end and then for all of the next. With scans of 11 to 19 s that differ between copies, the audit lags by 66.5 s.
 
@@ -21,6 +21,6 @@
 
 Of 36 seeds of that schedule, one still loses 27% of its load to the trial of a lower rate. Before, none of 72 did so and one failed otherwise, but three fixed cases failed that now pass. None of this has run on a real store.
 
-**What is left.** A scan of over 30 s cannot meet the promise by any design. For a snapshot of many waves, the way is to read its pieces in a fixed order and have `PieceAudit` judge each as it comes, which would halve the delay. That was not built.
+Scans that slow each other down are [read in slices](../slow-scans-in-slices.md).
 
 **Tests.** `SlowScanSimulationTest`, whose three cases failed before, and `ScanOverlapTest`.

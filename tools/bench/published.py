@@ -51,7 +51,8 @@ FROM_DEBIAN = {
 
 STATEMENT = "wrong-statement"
 MONEY = f"(?!{STATEMENT})"
-UNION = "update-from-union"
+WRITTEN_AS = ".*, written as "
+JOINS_VALUES = "update-(from-values|by-.*-join|by-rule|in-with|from-grouped)"
 MOVING_KEY = "clustered-by-balance"
 JOURNAL = ("store.options.journal=true",)
 GALERA = "store.options.replication=galera"
@@ -62,26 +63,23 @@ BUGS = [
     Bug(
         "pg-update-from-values",
         "postgresql-18.0",
-        ("update-(from|by|in|with)-(?!union).*",),
-        MONEY,
+        (JOINS_VALUES,),
+        f"{WRITTEN_AS}({JOINS_VALUES})",
         control="postgresql-18.6",
-        rivals=UNION,
     ),
     Bug(
         "pg-merge-hot-row",
         "postgresql-17.0",
         ("merge.*",),
-        MONEY,
+        f"{WRITTEN_AS}merge",
         control="postgresql-18.6",
-        rivals=UNION,
     ),
     Bug(
         "pg-returning-old",
         "postgresql-18.4",
         ("returning-old", "before-trigger"),
-        MONEY,
+        f"{WRITTEN_AS}returning-old",
         control="postgresql-18.6",
-        rivals=UNION,
     ),
     Bug(
         "pg-on-conflict-skew",
@@ -104,15 +102,14 @@ BUGS = [
         "pg-index-concurrently",
         "postgresql-14.3",
         (".*index.*-concurrently",),
-        f"{STATEMENT}-(the-newest|totals|counts|entries-are-found)",
+        f"{STATEMENT}-the-newest",
         JOURNAL,
         "postgresql-14.5",
-        rivals="migrate-entries",
     ),
     Bug(
         "pg-bitmap-vacuum",
         "postgresql-17.0",
-        ("vacuum-entries", "no-standby-feedback|replace-.*"),
+        ("vacuum-entries", "no-standby-feedback|replace-.*|undone-entries"),
         f"{STATEMENT}-(entries-are-found|counts|slow-reader)",
         control="postgresql-15.20",
         rivals="migrate-entries",

@@ -65,17 +65,21 @@ def is_packaged(release: str) -> bool:
 class Hunt:
     """One campaign, whose plan names the store, its server, a rate and what its bugs ask for."""
 
-    def __init__(self, bugs: list[Bug], cores: str, options: argparse.Namespace) -> None:
-        folder = options.out / bugs[0].name
+    def __init__(
+        self, bugs: list[Bug], number: int, cores: str, options: argparse.Namespace
+    ) -> None:
+        folder = options.out / f"{bugs[0].name}-{number}"
         self.cores = cores
         self.open = list(bugs)
         self.folder = folder
         self.options = options
         self.rows: dict[str, str] = {}
         self.tried: set[tuple[str, str]] = set()
-        first = random.randrange(1, 10**9)
         self.release = bugs[0].release
-        folder.mkdir(parents=True)
+        folder.mkdir(parents=True, exist_ok=True)
+        if not (folder / "first-seed").exists():
+            (folder / "first-seed").write_text(str(random.randrange(1, 10**9)))
+        first = int((folder / "first-seed").read_text())
         (folder / "plan.toml").write_text(self.plan())
         self.arguments = [
             *("campaign", folder / "plan.toml", "--resume", "--out", folder / "campaign"),
@@ -92,20 +96,27 @@ class Hunt:
 
     def run(self) -> dict[str, str]:
         """The campaign rests during a proof, whose time does not count."""
+        self.judge_suspects()
         while self.open and self.minutes() < self.options.minutes and self.seconds_left() > 0:
             before = len(self.results())
             self.campaign()
-            for bug, result in self.suspects():
-                if bug in self.open:
-                    self.tried.add((bug.name, result["name"]))
-                    self.judge(bug, result)
+            self.judge_suspects()
             if len(self.results()) == before:
                 break
+        if not self.options.no_proof:
+            self.judge_suspects(with_rivals=True)
         seeds = len(self.results())
-        missed = f"no | none in {self.minutes():.1f}, {seeds} seeds"
+        missed = f"missed in {self.minutes():.1f}, {seeds} seeds"
         if not seeds:
-            missed = "no | did not start" if self.seconds_left() > 0 else "not tried |"
+            missed = "did not start" if self.seconds_left() > 0 else "not tried"
         return {bug.name: missed for bug in self.open} | self.rows
+
+    def judge_suspects(self, with_rivals: bool = False) -> None:
+        """A shrink may end at a rival, so seeds that have one come last."""
+        for bug, result in self.suspects(with_rivals):
+            if bug in self.open:
+                self.tried.add((bug.name, result["name"]))
+                self.judge(bug, result)
 
     def seconds_left(self) -> float:
         return float(self.options.deadline - time.monotonic())
@@ -129,7 +140,7 @@ class Hunt:
     def minutes(self) -> float:
         return max((result["at_millis"] for result in self.results()), default=0) / 60_000
 
-    def suspects(self) -> list[tuple[Bug, Result]]:
+    def suspects(self, with_rivals: bool = False) -> list[tuple[Bug, Result]]:
         return [
             (bug, result)
             for result in self.results()
@@ -138,15 +149,15 @@ class Hunt:
             and result["at_millis"] <= self.options.minutes * 60_000
             and (bug.name, result["name"]) not in self.tried
             and bug.fits(result["failure"], result["ingredients"])
-            and not (self.options.no_proof and bug.has_rival(result["ingredients"]))
+            and (with_rivals or not bug.has_rival(result["ingredients"]))
         ]
 
     def judge(self, bug: Bug, result: Result) -> None:
         proof = "not proved" if self.options.no_proof else self.proof(bug, result)
         print(f"{bug.name}: {result['name']}: {proof or 'another failure'}\n", end="", flush=True)
         if proof:
-            word = "suspected" if self.options.no_proof else "yes"
-            self.rows[bug.name] = f"{word} | {result['at_millis'] / 60_000:.1f}"
+            word = "suspected" if self.options.no_proof else "proved"
+            self.rows[bug.name] = f"{word} at {result['at_millis'] / 60_000:.1f}"
             self.open.remove(bug)
 
     def proof(self, bug: Bug, result: Result) -> str:
@@ -164,15 +175,17 @@ class Hunt:
             return ""
         use = re.search(r"^(?:ingredients\.)?use = \[(.*?)]", plan.read_text(), re.M | re.S)
         names = re.findall(r"[a-z0-9-]+", use[1]) if use else []
-        if not bug.fits(result["failure"], names):
+        if not bug.fits(result["failure"], names) or bug.has_rival(names):
             return ""
-        for number in range(CONTROL_RUNS):
-            out = small / f"control-{bug.name}-{number}"
-            keys = self.sets(bug.control, bug.control_keys)
-            if self.start("run", plan, "--out", out, *keys).wait() != 0:
-                return ""
+        keys = self.sets(bug.control, bug.control_keys)
+        folders = [small / f"control-{bug.name}-{number}" for number in range(CONTROL_RUNS)]
+        controls = [self.start("run", plan, "--out", out, *keys) for out in folders]
+        if any([control.wait() for control in controls]):
+            return ""
+        for out in folders:
             shutil.rmtree(out)
-        return ", ".join(f"`{name}`" for name in names) or "no ingredient"
+        has = ", ".join(f"`{name}`" for name in names) or "no ingredient"
+        return f"{has}. {plan.read_text().splitlines()[0].lstrip('# ')}"
 
     def sets(self, release: str, keys: tuple[str, ...]) -> list[str]:
         if is_packaged(release):
@@ -225,6 +238,7 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 tools/bench real-bugs", description=__doc__)
     parser.add_argument("patterns", nargs="*", default=["*"], help="such as 'pg-*'; default: all")
     parser.add_argument("--minutes", type=float, default=20, help="for each campaign; default: 20")
+    parser.add_argument("--tries", type=int, default=1, help="campaigns on each; default: 1")
     parser.add_argument("--shrink-minutes", type=float, default=10, help="default: 10")
     parser.add_argument("--no-proof", action="store_true", help="skips the shrinks and controls")
     parser.add_argument(
@@ -246,7 +260,9 @@ def parse(arguments: list[str]) -> argparse.Namespace:
         help="has a folder such as mysql-8.4.2 for each, or gets it from conda-forge",
     )
     parser.add_argument("--program", default="./ledgerwatch")
-    parser.add_argument("--out", type=Path, help="default: a new temporary folder")
+    parser.add_argument(
+        "--out", type=Path, help="goes on with the campaigns that it has; default: a new folder"
+    )
     options = parser.parse_args(arguments)
     for pattern in options.patterns:
         if not any(fnmatch(bug.name, pattern) for bug in BUGS):
@@ -260,13 +276,15 @@ def lanes_of_this_machine() -> list[str]:
     return [",".join(cores[start : start + CORES_A_LANE]) for start in starts]
 
 
-def hunt(bugs: list[Bug], lanes: Queue[str], options: argparse.Namespace) -> dict[str, str]:
+def hunt(
+    bugs: list[Bug], number: int, lanes: Queue[str], options: argparse.Namespace
+) -> dict[str, str]:
     cores = lanes.get()
     try:
         kind = PipelineHunt if bugs[0].release.startswith("debezium") else Hunt
-        return kind(bugs, cores, options).run()
+        return kind(bugs, number, cores, options).run()
     except subprocess.CalledProcessError as failure:
-        return {bug.name: f"no | {failure.cmd[-1]} was not installed" for bug in bugs}
+        return {bug.name: f"{failure.cmd[-1]} was not installed" for bug in bugs}
     finally:
         lanes.put(cores)
 
@@ -291,10 +309,14 @@ def main(arguments: list[str]) -> int:
     for cores in options.cores or lanes_of_this_machine():
         lanes.put(cores)
     with ThreadPoolExecutor(lanes.qsize()) as pool:
-        found = pool.map(lambda bugs: hunt(bugs, lanes, options), campaigns.values())
-        rows = {name: row for some in found for name, row in some.items()}
+        tries = [
+            pool.submit(hunt, bugs, number, lanes, options)
+            for number in range(1, options.tries + 1)
+            for bugs in campaigns.values()
+        ]
 
-    print("| bug | release | found | minutes |\n|---|---|---|---|")
+    print("| bug | release | each try, with its minutes |\n|---|---|---|")
     for bug in chosen:
-        print(f"| {bug.name}{' (disputed)' * bug.disputed} | {bug.release} | {rows[bug.name]} |")
+        ends = "; ".join(one.result()[bug.name] for one in tries if bug.name in one.result())
+        print(f"| {bug.name}{' (disputed)' * bug.disputed} | {bug.release} | {ends} |")
     return 0

@@ -58,6 +58,7 @@ class Sent:
     version: int = 0
     told_at: float = 0  # with the rest of its batch
     heard_at: float = 0  # by itself
+    heard_by: str = ""  # the node
     extras: Extras = Extras()  # by its receipt
     logged_extras: Extras = Extras()
     payment: tuple[str, ...] = ()  # the arguments of the ledger's function, in place of `rows`
@@ -280,7 +281,7 @@ def _read_life(file: Path, log: Log, record: Record) -> None:
                     status, version = "COMMITTED", "0"
                 if isinstance(asked, Sent):
                     asked.status, asked.version, asked.told_at = status, int(version), now
-                    asked.heard_at = heard
+                    asked.heard_at, asked.heard_by = heard, node
                 if status == "COMMITTED":
                     heartbeat = asked if isinstance(asked, str) else ""
                     commit = Acknowledgement(int(version), now, heartbeat, asked == "", node, heard)

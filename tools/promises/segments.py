@@ -6,7 +6,8 @@ from functools import lru_cache
 from pathlib import Path
 from typing import Iterator, NamedTuple
 
-FORMAT = 2
+FORMAT = 3
+STINT_FOLLOWS = 8
 PIECE, SEAL, CLOSURE, WIPED, COPY_LOST = 0, 1, 2, 4, 5
 NUMBERS_AFTER_TAG = {SEAL: 1, WIPED: 1, COPY_LOST: 2}
 
@@ -142,9 +143,14 @@ def _skip_closure(numbers: Numbers) -> None:
     for _ in "settlements", "replies":
         for _ in range(numbers.next()):
             _skip_transfer(numbers)
-    numbers.skip(2)
+    flags = numbers.next()
+    numbers.skip(1)
     if numbers.next():
         _skip_cursor(numbers)
+    if flags & STINT_FOLLOWS:
+        numbers.skip(3)
+        for _ in range(numbers.next()):
+            _skip_transfer(numbers)
 
 
 def _pieces(data: bytes) -> Iterator[tuple[Piece, bytes]]:

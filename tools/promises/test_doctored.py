@@ -343,6 +343,13 @@ class Outages(Doctored):
     def test_outage_too_short(self) -> None:
         self.report_the_longest(-0.6)
 
+    def test_outage_cut_in_two(self) -> None:
+        gap = max(gaps_between_transfers(self.honest), key=lambda gap: gap.length)
+        at, half = round(gap.start * 1000), round(gap.length * 500)
+        halves = [{"at_millis": one, "millis": half, "cause": "store"} for one in (at, at + half)]
+        self.put(REPORT, "outages", halves)
+        self.breaks("outage", "no one outage has all of that")
+
     def test_fault_given_no_outage(self) -> None:
         self.put(REPORT, "faults.0.outage_millis", 0)
         self.breaks("outage", "is given an outage of 0")

@@ -1,5 +1,6 @@
 """Samples /proc once a second while a launcher runs. Every counter counts from the boot."""
 
+import glob
 import gzip
 import json
 import os
@@ -56,10 +57,11 @@ class Threads:
     """The CPU time of some processes by the names of their threads, with threads that ended."""
 
     def __init__(self) -> None:
-        self.seen: dict[Path, tuple[str, int, int]] = {}
+        self.seen: dict[str, tuple[str, int, int]] = {}
 
     def look(self, pid: int, owner: str | None = None) -> None:
-        for path in Path(f"/proc/{pid}/task").glob("*/stat"):
+        # Unlike Path.glob, this finds nothing for a process that ends meanwhile.
+        for path in glob.glob(f"/proc/{pid}/task/*/stat"):
             if found := re.match(r"\d+ \((.*)\) (.*)", read(path)):
                 fields = found[2].split()
                 name = owner or re.sub(r"[-#\d ]+$", "", found[1])

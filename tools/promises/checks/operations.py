@@ -8,6 +8,7 @@ from record import Sent
 from run import Run
 
 LIMITED_PAIRS = 16
+ACCOUNTS_FOR_A_HOLD = 8
 
 
 def rules_of_operations(run: Run) -> Iterator[str]:
@@ -72,7 +73,11 @@ def _every_kind_committed(run: Run) -> Iterator[str]:
     most = run.scenario.setting("load.legs")
     due = {f"payment of {legs} legs" for legs in range(2, most + 1)}
     due |= {"conversion", "placing", "capture", "void"}
-    due |= {"placing under a limit"} if run.scenario.plan.get("load.shared_limits") else set()
+    if run.scenario.plan.get("load.shared_limits"):
+        due.add("placing under a limit")
+        # A small bank has no holds beyond the pairs that share a limit.
+        if run.accounts // ACCOUNTS_FOR_A_HOLD <= 2 * LIMITED_PAIRS:
+            due.remove("placing")
     placings = (sent for sent in run.record.transfers if placed(sent, run.accounts))
     payers = {sent.intent[1]: sent.intent[0] for sent in placings}
     for _, sent in run.commits:

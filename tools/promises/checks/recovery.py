@@ -2,6 +2,7 @@
 
 from typing import Iterable, Iterator, NamedTuple
 
+from record import Sent
 from run import Run
 from truth import instant
 
@@ -36,6 +37,34 @@ def gaps_between_transfers(run: Run) -> list[Span]:
     return _gaps(run, (t.heard_at for t in run.record.transfers if t.status == "COMMITTED"))
 
 
+def _gaps_between_timely(run: Run) -> list[Span]:
+    """Without the answers that a paused worker read as it woke, which may have come long before."""
+    began = instant(run.report["load_started_at"])
+    pauses = [fault for fault in run.report["faults"] if fault["action"] == "pause"]
+
+    def slept(one: Sent) -> bool:
+        wait = Span(one.sent_at - began, one.heard_at - began)
+        return any(
+            one.heard_by in pause["nodes"] and wait.shared(_lasted(pause)) > EXACT_TO_SECONDS
+            for pause in pauses
+        )
+
+    committed = (one for one in run.record.transfers if one.status == "COMMITTED")
+    return _gaps(run, (one.heard_at for one in committed if not slept(one)))
+
+
+def _whole(run: Run) -> list[Span]:
+    """The reported outages, with the parts of each joined. Neighbouring parts differ in cause."""
+    whole: list[Span] = []
+    end, cause = None, None
+    for part in run.report["outages"]:
+        continues = part["at_millis"] == end and part["cause"] != cause
+        start = whole.pop().start if continues else part["at_millis"] / 1000
+        end, cause = part["at_millis"] + part["millis"], part["cause"]
+        whole.append(Span(start, end / 1000))
+    return whole
+
+
 def _reported(run: Run, *causes: str) -> list[Span]:
     return [
         Span(one["at_millis"] / 1000, (one["at_millis"] + one["millis"]) / 1000)
@@ -52,6 +81,11 @@ def outages_told_truly(run: Run) -> Iterator[str]:
         told = max(sum(map(gap.shared, reported)), LEAST_SECONDS)
         if gap.length > told + EXACT_TO_SECONDS:
             yield f"no transfer was acknowledged for {gap}, and the report lacks that"
+    longest = max(gaps, key=lambda gap: gap.length)
+    told = max([LEAST_SECONDS, *map(longest.shared, _whole(run))])
+    if longest.length > told + EXACT_TO_SECONDS:
+        yield f"no transfer was acknowledged for {longest}, and no one outage has all of that"
+    gaps = _gaps_between_timely(run)
     for outage in _reported(run, "store", "harness"):
         # After the last acknowledgement the record cannot tell an outage from the end of load.
         real = max(map(outage.shared, [*gaps, Span(gaps[-1].end, outage.end)]))

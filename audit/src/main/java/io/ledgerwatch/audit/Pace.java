@@ -15,6 +15,8 @@ import java.util.Map;
  * @param backlogMillis the most of those that is the audit's own queued work
  * @param snapshotsSpacedMillis the longest period to which snapshots were spaced out to leave room
  *     for the load; 0 if they never were
+ * @param abortedPercent of the attempts that were answered while the store committed others. Those
+ *     that failed because it was down say nothing about the bank
  */
 public record Pace(
     Setter setBy,
@@ -25,14 +27,22 @@ public record Pace(
     long grantedPerSecond,
     Map<String, Long> lagMillis,
     long backlogMillis,
-    long snapshotsSpacedMillis) {
-  public static final Pace NONE = new Pace(Setter.PLAN, 0, 0, 0, "", 0, Map.of(), 0, 0);
+    long snapshotsSpacedMillis,
+    int abortedPercent) {
+  public static final Pace NONE = new Pace(Setter.PLAN, 0, 0, 0, "", 0, Map.of(), 0, 0, 0);
+
+  private static final int CONTENDED_PERCENT = 33;
 
   /** What can set the pace. */
   public enum Setter {
     PLAN,
     STORE,
     AUDIT
+  }
+
+  /** Whether so many attempts lose to others, or overdraw, that another bank may raise the rate. */
+  public boolean suggestsAnotherBank() {
+    return abortedPercent > CONTENDED_PERCENT;
   }
 
   /**
@@ -50,6 +60,9 @@ public record Pace(
             ? "The store set the pace: it committed fewer transfers than it was offered."
             : "The workers' waits set the pace. " + holdup;
     return cause
-        + " Lower load.rate or pass.min_load, or set load.rate = \"max\". If many transfers aborted, add accounts or lower the skew.";
+        + " Lower load.rate or pass.min_load, or set load.rate = \"max\"."
+        + (suggestsAnotherBank()
+            ? " Many transfers aborted, so more accounts or a lower skew may help too."
+            : "");
   }
 }

@@ -89,7 +89,7 @@ public record WrongReads(@Nullable String copy, long reads, long millis, List<Ro
             case LOG ->
                 "; a later snapshot and the intent log give %s, and no transfer that was under way explains the difference.";
             case NOT_IN_HISTORY ->
-                "; a member gave %s before and after it, and its history has no such value between.";
+                "; a member then gave %s, and the history around the read has no such value.";
             case NEVER_HELD ->
                 "; a transfer that it shows left %s, and the audit finds no such value since.";
             case SECOND_LIST -> "; a second list has its change to %s.";

@@ -124,6 +124,7 @@ public final class HarnessNode implements AutoCloseable {
                 network,
                 ledgerLoop,
                 ledger,
+                store::readLatest,
                 KeptReceipts.areUsedOn(store),
                 new SecureRandom()));
     AuditorNode.Tools tools =

@@ -14,6 +14,7 @@ import io.ledgerwatch.harness.facts.HeldChecks;
 import io.ledgerwatch.harness.facts.HistoryCoverage;
 import io.ledgerwatch.harness.facts.LeftAccounts;
 import io.ledgerwatch.harness.facts.Markers;
+import io.ledgerwatch.harness.facts.OpeningScans;
 import io.ledgerwatch.harness.facts.OperationCounts;
 import io.ledgerwatch.harness.facts.Outages;
 import io.ledgerwatch.harness.facts.Owed;
@@ -64,6 +65,7 @@ public final class PartTypes extends SimpleModule {
     @JsonSubTypes.Type(value = FollowerMarks.class, name = "followers"),
     @JsonSubTypes.Type(value = RunEpochs.class, name = "epochs"),
     @JsonSubTypes.Type(value = LeftAccounts.class, name = "left-accounts"),
+    @JsonSubTypes.Type(value = OpeningScans.class, name = "opening-scans"),
     @JsonSubTypes.Type(value = Chain.class, name = "chain"),
     @JsonSubTypes.Type(value = Shown.class, name = "shown"),
     @JsonSubTypes.Type(value = Unanswered.class, name = "unanswered"),

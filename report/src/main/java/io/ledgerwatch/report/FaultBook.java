@@ -107,7 +107,7 @@ final class FaultBook {
                       timed(
                           fault,
                           Math.max(
-                              longest(OutageBook.during(fault, known, starts)),
+                              longest(OutageBook.during(fault, known, starts), known),
                               OutageBook.keptGoingBy(fault, known))))
               .toList();
       Collection<List<AppliedFault>> kinds =
@@ -116,7 +116,10 @@ final class FaultBook {
               .values();
       Set<Outage> unprovoked = new HashSet<>(known.values());
       unprovoked.removeIf(outage -> outage.cause() != Outage.Cause.STORE);
-      timed.forEach(fault -> OutageBook.during(fault, known, starts).forEach(unprovoked::remove));
+      timed.stream()
+          .flatMap(fault -> OutageBook.during(fault, known, starts).stream())
+          .flatMap(first -> OutageBook.storesFrom(first, known).stream())
+          .forEach(unprovoked::remove);
       entries =
           new Entries(
               listed(timed, kinds),
@@ -125,7 +128,7 @@ final class FaultBook {
               new Recovery(
                   recordsWhole,
                   measures.calm(),
-                  longest(unprovoked),
+                  longest(unprovoked, known),
                   kinds.stream()
                       .map(this::sum)
                       .sorted(
@@ -178,8 +181,8 @@ final class FaultBook {
         measures.during(kind));
   }
 
-  private static long longest(Collection<Outage> some) {
-    return some.stream().mapToLong(Outage::millis).max().orElse(0);
+  private static long longest(Collection<Outage> some, NavigableMap<Long, Outage> all) {
+    return some.stream().mapToLong(first -> OutageBook.millisFrom(first, all)).max().orElse(0);
   }
 
   private static long outage(AppliedFault fault) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,8 @@ final class Measures {
   private final Map<Long, Histogram> stretches = new TreeMap<>();
   private final Map<String, Histogram> byKind = new HashMap<>();
   private final Map<Integer, Histogram> byFault = new HashMap<>();
+  private final Map<Integer, @Nullable Latency> latencies = new HashMap<>();
+  private final List<Recovery.Stretch> inOrder;
   private final Map<Integer, Long> recovered = new HashMap<>();
 
   /** For each minute of the run, the troubles that reach into it. */
@@ -63,6 +66,10 @@ final class Measures {
         .forEach(fault -> time(fault, starts, listed.contains(fault.number())));
     stretchMillis = 1000L * (1 + rate.end() / CommitRate.SECOND / Timeline.MAX_SAMPLES);
     sound.forEach(this::sort);
+    // A launcher keeps this, and hundreds of histograms take megabytes.
+    byFault.forEach((number, micros) -> latencies.put(number, Latency.of(micros)));
+    inOrder = summarizeStretches();
+    Stream.of(byFault, stretches, troubles).forEach(Map::clear);
   }
 
   /** The count of commits need not show that: the slower a worker node, the fewer it has. */
@@ -87,7 +94,7 @@ final class Measures {
   }
 
   @Nullable Latency during(AppliedFault fault) {
-    return Latency.of(byFault.get(fault.number()));
+    return latencies.get(fault.number());
   }
 
   @Nullable Long recoveredMillis(AppliedFault fault) {
@@ -95,17 +102,21 @@ final class Measures {
   }
 
   List<Recovery.Stretch> stretches() {
-    List<Recovery.Stretch> inOrder = new ArrayList<>();
+    return inOrder;
+  }
+
+  private List<Recovery.Stretch> summarizeStretches() {
+    List<Recovery.Stretch> summaries = new ArrayList<>();
     stretches.forEach(
         (from, micros) ->
-            inOrder.add(
+            summaries.add(
                 new Recovery.Stretch(
                     from,
                     from + stretchMillis,
                     micros.getValueAtPercentile(50),
                     micros.getValueAtPercentile(99),
                     micros.getMaxValue())));
-    return inOrder;
+    return List.copyOf(summaries);
   }
 
   private void time(AppliedFault fault, BitSet starts, boolean listed) {

@@ -44,7 +44,7 @@ public record Objectives(@Nullable Duration maxOutage, @Nullable Duration maxP99
     long possible = 0;
     Outage last = null;
     for (Outage next : outages) {
-      if (last == null || last.endMillis() < next.atMillis() || last.cause() == next.cause()) {
+      if (last == null || !next.continues(last)) {
         known = 0;
         possible = 0;
       }

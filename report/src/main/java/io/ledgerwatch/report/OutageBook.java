@@ -1,6 +1,7 @@
 package io.ledgerwatch.report;
 
 import io.ledgerwatch.audit.Outage;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -62,7 +63,45 @@ final class OutageBook {
             .toList(),
         workerNodes,
         Outage.Cause.STORE);
-    return all;
+    return rejoined(all);
+  }
+
+  /** Parts of one outage that now have the same cause become one, or they would pass for two. */
+  private NavigableMap<Long, Outage> rejoined(NavigableMap<Long, Outage> all) {
+    NavigableMap<Long, Outage> joined = new TreeMap<>();
+    Outage last = null;
+    for (Outage next : all.values()) {
+      last =
+          last != null && last.cause() == next.cause() && !beginsAnOutage(next.atMillis())
+              ? new Outage(last.atMillis(), next.endMillis() - last.atMillis(), last.cause())
+              : next;
+      joined.put(last.atMillis(), last);
+    }
+    return joined;
+  }
+
+  private boolean beginsAnOutage(long millis) {
+    Outage told = outages.get(millis);
+    Map.Entry<Long, Outage> before = outages.lowerEntry(millis);
+    return told != null && (before == null || !told.continues(before.getValue()));
+  }
+
+  /** The parts that the store caused, from this one to the next acknowledgement. */
+  static List<Outage> storesFrom(Outage first, NavigableMap<Long, Outage> all) {
+    List<Outage> parts = new ArrayList<>(List.of(first));
+    for (Outage next : all.tailMap(first.atMillis(), false).values()) {
+      if (!next.continues(parts.get(parts.size() - 1))) {
+        break;
+      }
+      parts.add(next);
+    }
+    parts.removeIf(part -> part.cause() != Outage.Cause.STORE);
+    return parts;
+  }
+
+  /** Their length. A moment in which the harness offered nothing does not end an outage. */
+  static long millisFrom(Outage first, NavigableMap<Long, Outage> all) {
+    return storesFrom(first, all).stream().mapToLong(Outage::millis).sum();
   }
 
   /**
@@ -165,7 +204,7 @@ final class OutageBook {
   static long keptGoingBy(AppliedFault fault, NavigableMap<Long, Outage> all) {
     return around(all, fault.atMillis(), fault.atMillis() + 1).stream()
         .filter(outage -> outage.cause() == Outage.Cause.STORE && FaultKind.strikesALeader(fault))
-        .mapToLong(outage -> outage.endMillis() - fault.atMillis())
+        .mapToLong(outage -> outage.atMillis() + millisFrom(outage, all) - fault.atMillis())
         .sum();
   }
 

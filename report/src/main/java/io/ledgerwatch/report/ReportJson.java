@@ -31,6 +31,8 @@ public final class ReportJson {
           .add(AppliedFault.class, "latency", null)
           .add(AppliedFault.class, "outageMillis", null)
           .add(AppliedFault.class, "recoveredMillis", null)
+          .add(Pace.class, "abortedPercent", 0)
+          .add(ReadCounts.class, "balancesLeftOut", ReadCounts.LeftOut.NONE)
           .add(ReadCounts.class, "unreadMillisByCopy", Map.of())
           .add(Coverage.class, "ingredients", List.of())
           .add(Coverage.class, "errors", List.of())

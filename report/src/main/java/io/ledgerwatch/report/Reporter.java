@@ -198,6 +198,10 @@ public final class Reporter {
   /** Takes a polled state. */
   public synchronized void state(RunState polled) {
     RunState next = steady.after(polled, clock.instant());
+    // What the opening has found out is said at once. Later warnings have figures that still grow.
+    if (state != null && state.loadStartedAt() == null) {
+      polled.warnings().forEach(this::warn);
+    }
     state = next;
     chronicle.state(next);
     if (next.loadStartedAt() != null) {

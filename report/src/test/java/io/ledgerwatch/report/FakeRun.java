@@ -37,6 +37,8 @@ public final class FakeRun {
   public List<Finding> findings = List.of();
   public List<RunState.Pause> pauses = List.of();
   public RunState.Ending ending;
+  public boolean opening;
+  public List<String> warnings = List.of();
 
   private final List<Tenth> tenths = new ArrayList<>();
   private final List<Outage> outages = new ArrayList<>();
@@ -102,7 +104,7 @@ public final class FakeRun {
             "auditor-1",
             true,
             ending == null ? RunState.Phase.LOAD : RunState.Phase.ENDED,
-            START,
+            opening ? null : START,
             millis,
             millis,
             new Counts(committed, committed / 4, 7, 2),
@@ -119,11 +121,12 @@ public final class FakeRun {
             Map.of(Check.TOTAL, committed, Check.COMMITS, committed),
             committed - unverified,
             ReadCounts.of("replica-1", 3 * committed, 0, 80)
-                .plus(ReadCounts.of("primary", 0, 0, 60)),
+                .plus(ReadCounts.of("primary", 0, 0, 60))
+                .plus(ReadCounts.ofWorkers(0, new ReadCounts.LeftOut(12, 900))),
             findings,
             pauses,
             List.of("The store has no row history."),
-            List.of(),
+            warnings,
             new RunState.Gauges(
                 Map.of("primary", 0L, "replica-2", drift),
                 300,

@@ -129,6 +129,24 @@ class RecoveryTest {
   }
 
   @Test
+  void norDoesItHalveAFaultsOutageOrOneWithNoFault() {
+    run.serve(5000, 10, 2000).stop(3000, STORE).stop(1500, HARNESS).stop(4000, STORE);
+    run.serve(20_000, 10, 2000).stop(1000, STORE).stop(1500, HARNESS).stop(2000, STORE);
+    fault("kill", List.of("member-1"), 5100, 7000L);
+    Report report = run.serve(5000, 10, 2000).pass();
+    assertThat(report.faults().get(0).outageMillis()).isEqualTo(7000);
+    assertThat(report.recovery().unprovokedOutageMillis()).isEqualTo(3000);
+  }
+
+  @Test
+  void norDoesATimeThatOnlyTheLauncherKnowsToBeTheHarnesss() {
+    run.serve(5000, 10, 2000).stop(20_000, STORE).stop(2000, HARNESS).stop(4000, UNKNOWN);
+    run.stop(20_000, STORE).serve(5000, 10, 2000);
+    fault("pause", WORKERS, 27_000, 31_000L);
+    assertThat(run.pass().objectives().get(0).measured()).isEqualTo(40_000);
+  }
+
+  @Test
   void aTimeOfWhichNoNodeCanTellMeetsNoObjective() {
     run.serve(5000, 10, 2000).stop(20_000, STORE).stop(20_000, UNKNOWN).serve(5000, 10, 2000);
     assertThat(run.pass().missedObjectives())

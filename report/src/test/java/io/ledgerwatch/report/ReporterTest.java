@@ -1,5 +1,6 @@
 package io.ledgerwatch.report;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.kit.KnownSecrets;
@@ -10,7 +11,10 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.report.view.RunResult;
+import io.ledgerwatch.report.view.Terminal;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,6 +48,18 @@ class ReporterTest {
     Report last = run.second(100).reporter.finish(List.of(INTERRUPTED));
     assertThat(last.exitStatus()).isEqualTo(3);
     assertThat(last.reasons()).containsExactly(INTERRUPTED);
+  }
+
+  @Test
+  void aWarningOfTheOpeningIsShownAtOnce() {
+    ByteArrayOutputStream shown = new ByteArrayOutputStream();
+    FakeRun slow =
+        new FakeRun(new Terminal(new PrintStream(shown, true, UTF_8), false, Path.of("run")));
+    slow.opening = true;
+    slow.second(0).warnings = List.of("Reading took long.");
+    slow.second(0);
+
+    assertThat(shown.toString(UTF_8)).containsOnlyOnce("warning: Reading took long.");
   }
 
   @Test

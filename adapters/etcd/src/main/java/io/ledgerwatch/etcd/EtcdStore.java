@@ -17,10 +17,17 @@ final class EtcdStore extends BlockingStore {
     this.pins = pins;
   }
 
-  /** Rows for writing are read linearizably. */
+  /**
+   * Rows for writing are read linearizably. Every put makes a new revision of its key, whatever the
+   * value, and a watch gives every revision.
+   */
   @Override
   public Set<Promise> promises() {
-    return Set.of(Promise.SAME_POSITIONS, Promise.POSITION_IN_REPLY, Promise.FRESH_READS);
+    return Set.of(
+        Promise.SAME_POSITIONS,
+        Promise.POSITION_IN_REPLY,
+        Promise.FRESH_READS,
+        Promise.HISTORY_LISTS_EVERY_WRITE);
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.api.kit.SpelledTransfer;
 import io.ledgerwatch.api.kit.Spellings;
 import io.ledgerwatch.api.kit.Writer;
 import java.time.Duration;
@@ -101,8 +102,10 @@ final class EtcdWriter implements Writer {
       IntStream.range(from, to).forEach(each -> into.set(each, Commits.Status.REFUSED, 0));
       return;
     }
-    if (to == from + 1 && spellings.transferOf(batch, from).isPresent()) {
-      spellings.useNext(
+    Optional<SpelledTransfer> spelled = spellings.transferOf(batch, from);
+    if (to == from + 1 && spelled.isPresent()) {
+      spellings.use(
+          spelled.get(),
           spelling -> {
             TxnRequest request = new SpelledRequest(keys).transfer(spelling, batch, from, revision);
             return onMember(member -> sendSpelled(member, request, from, into));

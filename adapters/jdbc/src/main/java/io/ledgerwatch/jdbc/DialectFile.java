@@ -116,7 +116,7 @@ public final class DialectFile {
   }
 
   /** It is empty if the dialect has nothing for this key. */
-  String text(String key) {
+  public String text(String key) {
     return Objects.requireNonNull(values.get(key), key);
   }
 

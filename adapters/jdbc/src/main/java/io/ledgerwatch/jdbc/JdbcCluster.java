@@ -33,19 +33,7 @@ final class JdbcCluster implements AutoCloseable {
   private long searchedAt;
   private @Nullable JdbcServer writer;
 
-  /** For a run's copies. If only one endpoint could ever take writes, it is the writer's. */
-  static JdbcCluster ofCopies(StoreSettings settings, Access access) {
-    List<String> balanced = JournalOptions.of(access.options()).balanced();
-    List<String> others =
-        settings.endpoints().stream().filter(one -> !balanced.contains(one)).toList();
-    return new JdbcCluster(settings, access, others.size() == 1 ? others : List.of());
-  }
-
   JdbcCluster(StoreSettings settings, Access access) {
-    this(settings, access, List.of());
-  }
-
-  private JdbcCluster(StoreSettings settings, Access access, List<String> theWriters) {
     tables = access.tables();
     this.access = access;
     options = JournalOptions.of(access.options());
@@ -57,17 +45,12 @@ final class JdbcCluster implements AutoCloseable {
                     String.join(", ", settings.endpoints()),
                     tables.dialect(),
                     options,
-                    new Gateways(openers),
-                    false))
+                    new Gateways(openers)))
             : IntStream.range(0, openers.size())
                 .mapToObj(
                     i ->
                         new JdbcServer(
-                            settings.endpoints().get(i),
-                            tables.dialect(),
-                            options,
-                            openers.get(i),
-                            theWriters.contains(settings.endpoints().get(i))))
+                            settings.endpoints().get(i), tables.dialect(), options, openers.get(i)))
                 .toList();
   }
 

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What is behind one endpoint, and this process's connections to it. */
@@ -21,26 +22,17 @@ final class JdbcServer implements AutoCloseable {
   /** A dialect lets the server end a writer's idle session, which frees a paused node's locks. */
   private static final Duration WRITERS_KEPT = Duration.ofSeconds(3);
 
-  static final String REACHED_A_READER =
-      "it is the writer's endpoint, but led to a server that takes no writes";
-
   private final String endpoint;
   private final DialectFile dialect;
   private final Connections.Opener opener;
   private final boolean balances;
-  private final boolean isTheWriters;
   private final Connections reads;
   private final Connections bookkeeping;
   private final Connections transfers;
 
   JdbcServer(
-      String endpoint,
-      DialectFile dialect,
-      JournalOptions options,
-      Connections.Opener opener,
-      boolean isTheWriters) {
+      String endpoint, DialectFile dialect, JournalOptions options, Connections.Opener opener) {
     this.endpoint = endpoint;
-    this.isTheWriters = isTheWriters;
     // One gateway's name and life say nothing of the store behind them all.
     this.dialect = options.gateways() ? dialect.with("identity", "").with("life", "") : dialect;
     this.opener = opener;
@@ -57,14 +49,6 @@ final class JdbcServer implements AutoCloseable {
   /** Whether the plan says that each connection may reach another reader. */
   boolean balances() {
     return balances;
-  }
-
-  /**
-   * Whether this endpoint stands for whichever server writes. After a failover, a name or a proxy
-   * may still lead some connections to the old one, whose reads are not this copy's.
-   */
-  boolean isTheWriters() {
-    return isTheWriters;
   }
 
   /** Whether a read may show less than an earlier one, with no restart between. */
@@ -191,8 +175,15 @@ final class JdbcServer implements AutoCloseable {
         .keptFor(WRITERS_KEPT, System::nanoTime);
   }
 
+  /** Servers are told apart by the best query that the dialect has. */
   private Connections connections(int isolation, String... sessionKeys) {
-    return new Connections(endpoint, dialect.text("identity"), () -> open(isolation, sessionKeys));
+    String who =
+        Stream.of("identity", "life", "writable")
+            .map(dialect::text)
+            .filter(query -> !query.isEmpty())
+            .findFirst()
+            .orElse("");
+    return new Connections(endpoint, who, () -> open(isolation, sessionKeys));
   }
 
   private Connection open(int isolation, String... sessionKeys) throws SQLException {
@@ -202,9 +193,6 @@ final class JdbcServer implements AutoCloseable {
       connection.setTransactionIsolation(isolation);
       for (String key : sessionKeys) {
         execute(connection, key);
-      }
-      if (isTheWriters && !isWritable(connection)) {
-        throw new SQLException(REACHED_A_READER);
       }
       return connection;
     } catch (SQLException e) {

@@ -98,7 +98,7 @@ public abstract class JournalAdapter implements StoreAdapter {
 
   @Override
   public Store open(StoreSettings settings) {
-    JdbcCluster cluster = JdbcCluster.ofCopies(settings, access(settings));
+    JdbcCluster cluster = cluster(settings);
     return new JournalStore(new JdbcStore(cluster, settings, JournalStore.KIND), cluster);
   }
 

@@ -13,6 +13,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.api.kit.Answerers;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.sql.SqlSnapshot;
 import java.sql.Connection;
@@ -57,7 +58,7 @@ public final class JournalStore extends ForwardingStore implements Pins {
       SharedQuestion<CopyState> state) {}
 
   public JournalStore(Store rows, StoreSettings settings, Access access) {
-    this(rows, JdbcCluster.ofCopies(settings, access));
+    this(rows, new JdbcCluster(settings, access));
   }
 
   JournalStore(Store rows, JdbcCluster cluster) {
@@ -67,6 +68,9 @@ public final class JournalStore extends ForwardingStore implements Pins {
     heartbeats = new JournalWriter(cluster, Style.CONDITIONAL, List.of());
     for (String name : rows.copies()) {
       JdbcServer server = cluster.servers().get(copies.size());
+      if (!server.balances() && !cluster.options().gateways()) {
+        server.reads().watchForABalancer(System::nanoTime);
+      }
       Pool questions = new Pool(name + "-position", 2, JdbcServer.QUICK);
       copies.put(
           name,
@@ -157,18 +161,32 @@ public final class JournalStore extends ForwardingStore implements Pins {
     return Optional.of(
         name ->
             raw.open(name)
-                .thenApply(snapshot -> placed(copy(name).server, (SqlSnapshot) snapshot)));
+                .thenCompose(snapshot -> ifOfTheSameServer(copy(name), (SqlSnapshot) snapshot))
+                .thenApply(snapshot -> JournalSnapshot.of(snapshot, cluster.journal())));
   }
 
-  /** Only a reader's snapshot is a prefix. The rows may have come on connections of their own. */
-  private Snapshots.Snapshot placed(JdbcServer server, SqlSnapshot snapshot) {
-    if (server.isTheWriters() && snapshot.isPrefix()) {
-      snapshot.cancel();
-      snapshot.close();
-      throw new StoreException(
-          StoreException.Kind.UNAVAILABLE, server.endpoint() + ": " + JdbcServer.REACHED_A_READER);
+  /**
+   * Rows may come on other connections than the copy's state does, and so from another server. They
+   * are given only if the state tells of that server. Otherwise their connection is given up.
+   */
+  private static CompletableFuture<SqlSnapshot> ifOfTheSameServer(Copy copy, SqlSnapshot rows) {
+    Answerers told = copy.server.reads().answerers();
+    if (copy.server.balances() || rows.server().equals(told.last())) {
+      return CompletableFuture.completedFuture(rows);
     }
-    return JournalSnapshot.of(snapshot, cluster.journal());
+    return copy.state
+        .ask()
+        .handle(
+            (state, failure) -> {
+              if (rows.server().equals(told.last())) {
+                return rows;
+              }
+              rows.cancel();
+              rows.close();
+              throw new StoreException(
+                  StoreException.Kind.UNAVAILABLE,
+                  copy.server.endpoint() + ": two connections led to different servers");
+            });
   }
 
   @Override
@@ -213,9 +231,10 @@ public final class JournalStore extends ForwardingStore implements Pins {
     OptionalLong term = start.isEmpty() ? OptionalLong.empty() : server.term(connection);
     String life = term.isPresent() ? start + " writing" : start;
     String tail = life.isEmpty() ? "" : life + " " + term.orElse(-1);
-    return new CopyState(
-            life, tail, JournalTables.JOURNAL, cuts.start(connection), server.mayGoBack())
-        .begunAt(0);
+    CopyState own =
+        new CopyState(
+            life, tail, JournalTables.JOURNAL, cuts.start(connection), server.mayGoBack());
+    return server.reads().stateOfAMember(own.begunAt(0));
   }
 
   private Copy copy(String name) {

@@ -10,6 +10,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Options;
+import io.ledgerwatch.sql.LedgerNames;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -33,17 +34,7 @@ public abstract class JournalVariant extends JournalAdapter implements AdapterVa
   protected JournalVariant(StoreAdapter usual, String... unusedOptions) {
     this.usual = usual;
     this.unusedOptions =
-        Stream.concat(
-                Stream.of(
-                    "setup",
-                    "account_table",
-                    "account_id",
-                    "account_balance",
-                    "account_key",
-                    "account_currency",
-                    "currency_codes"),
-                Stream.of(unusedOptions))
-            .toList();
+        Stream.concat(LedgerNames.OPTIONS.stream(), Stream.of(unusedOptions)).toList();
   }
 
   /** Whether a plan chooses the journal. It refuses the journal's options in any other plan. */

@@ -153,7 +153,8 @@ final class JournalWriter implements SqlWriter {
     if (spelled.isEmpty()) {
       send(connections, connection -> write(connection, batch, order), answer);
     } else {
-      spellings.useNext(
+      spellings.use(
+          spelled.get(),
           way -> {
             send(connections, connection -> write(connection, way, spelled.get()), answer);
             return answers.status(transaction).isCommitted() ? Count.WORKED : Count.failure("");

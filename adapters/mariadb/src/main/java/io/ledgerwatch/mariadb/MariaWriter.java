@@ -206,7 +206,8 @@ final class MariaWriter implements SqlWriter {
         .transferOf(batch, transaction)
         .ifPresentOrElse(
             transfer ->
-                spellings.useNext(
+                spellings.use(
+                    transfer,
                     way ->
                         once.apply(
                             statements.of(transfer, spelled.transfer(way, transfer.legs())))),

@@ -87,7 +87,8 @@ final class MongoWriter implements Writer {
     spellings
         .transferOf(batch, transaction)
         .ifPresentOrElse(
-            transfer -> spellings.useNext(spelling -> commit(batch, transfer, spelling, into)),
+            transfer ->
+                spellings.use(transfer, spelling -> commit(batch, transfer, spelling, into)),
             () -> commitPlainly(batch, transaction, into));
   }
 

@@ -154,7 +154,8 @@ final class CommitRoute implements AutoCloseable {
     int index = primaryIndex();
     SchemaNames layout = members.servers().get(index).layout();
     answers.sentTo(transfer.transaction(), index);
-    spellings.useNext(
+    spellings.use(
+        transfer,
         spelling ->
             commitSeats
                 .get(index)

@@ -22,6 +22,7 @@ import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.TableDigests;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,9 @@ class OwnLedgerTest extends OnASharedServer {
       "SELECT DISTINCT pg_describe_object(classid, objid, 0) FROM pg_depend WHERE objid >= 16384"
           + " UNION SELECT nspname FROM pg_namespace WHERE nspname !~ '^pg_'"
           + " UNION SELECT slot_name FROM pg_replication_slots WHERE NOT temporary";
+
+  private static final String NULLABLE_IDS =
+      "CREATE TABLE account (id bigint UNIQUE, balance bigint);";
 
   private static StoreSettings custom(String schema, String setup) throws IOException {
     return OwnLedger.settings(server.settings(schema), dir, Style.CUSTOM, setup);
@@ -118,6 +122,45 @@ class OwnLedgerTest extends OnASharedServer {
           .isNotEqualTo(before.tables().get("rest"));
     }
     ADAPTER.remove(settings);
+  }
+
+  /** So it is with an account that a ledger with keys opens by itself. */
+  @Test
+  void aRowWithNoNumberIsTheSameStrayInHistoryAndSnapshotsAndNoDamage() throws Exception {
+    StoreSettings settings = custom("unnumbered", NULLABLE_IDS + function(""));
+    try (Bank bank = OwnLedger.open(settings)) {
+      long before = bank.newest("primary");
+      server.execute("INSERT INTO unnumbered.account VALUES (NULL, 7)");
+      long stray = bank.changes("primary", before).get(0).key();
+
+      assertThat(bank.now("primary", stray)).isEqualTo("7");
+      try (Snapshots.Snapshot snapshot =
+          bank.store().snapshots().orElseThrow().open("primary").join()) {
+        assertThat(snapshot.comparePaths().join()).isEmpty();
+      }
+    }
+    ADAPTER.remove(settings);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "rows with no number share one key",
+      failsWith = "each row has a key of its own")
+  void twoRowsWithNoNumberAreToldApart() throws Exception {
+    StoreSettings settings = custom("twins", NULLABLE_IDS + function(""));
+    try (Bank bank = OwnLedger.open(settings)) {
+      long before = bank.newest("primary");
+      server.execute("INSERT INTO twins.account VALUES (NULL, 7)");
+      server.execute("INSERT INTO twins.account VALUES (NULL, 8)");
+
+      assertThat(bank.changes("primary", before))
+          .hasSize(2)
+          .extracting(Bank.Change::key)
+          .as("each row has a key of its own")
+          .doesNotHaveDuplicates();
+    } finally {
+      ADAPTER.remove(settings);
+    }
   }
 
   private static TableDigests digests(Bank bank) {

@@ -10,7 +10,11 @@ import io.ledgerwatch.api.Commits.Status;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.postgresql.Bank.Change;
+import io.ledgerwatch.sql.Sql;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -18,6 +22,42 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ThrowawayClusterTest {
+  /** A new primary whose slots were invalidated makes them anew while the old one is cloned. */
+  @Test
+  void aCloneThatBeginsBeforeThePrimaryHasItsSlotsGetsThem(@TempDir Path dir) throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, "ledgerwatch/", Map.of());
+        Connection primary = cluster.asSuperuser(0)) {
+      cluster.stopTending();
+      cluster.kill(SUBSCRIBER);
+      cluster.wipe(2);
+      String logical = " FROM pg_replication_slots WHERE slot_type = 'logical'";
+      List<String> slots = Files.readAllLines(cluster.control().resolve("slots"));
+      soon()
+          .until(
+              () -> {
+                Sql.execute(primary, "SELECT pg_drop_replication_slot(slot_name)" + logical);
+                return true;
+              });
+
+      cluster.start(2);
+      soon()
+          .pollInterval(Duration.ofMillis(1))
+          .until(() -> Files.exists(cluster.data(2).resolveSibling("next")));
+      for (String slot : slots) {
+        Sql.text(primary, "SELECT pg_create_logical_replication_slot(?, 'pgoutput')", slot);
+      }
+
+      soon()
+          .untilAsserted(
+              () -> {
+                try (Connection clone = cluster.asSuperuser(2)) {
+                  assertThat(Sql.list(clone, row -> row.getString(1), "SELECT slot_name" + logical))
+                      .containsExactlyInAnyOrderElementsOf(slots);
+                }
+              });
+    }
+  }
+
   @Test
   void historyAndTheSubscriberOutliveEveryPrimary(@TempDir Path dir) throws Exception {
     try (TestCluster cluster = new TestCluster(dir, "ledgerwatch/", Map.of());

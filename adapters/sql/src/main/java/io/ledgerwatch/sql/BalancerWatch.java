@@ -2,7 +2,9 @@ package io.ledgerwatch.sql;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -16,6 +18,12 @@ final class BalancerWatch {
   /** A failover changes the server once, and going back to the first server changes it twice. */
   private static final int CHANGES_OF_A_BALANCER = 3;
 
+  /**
+   * A change of server is kept in mind for so many turns, which take 3 s or more. They are counted,
+   * so that the time does not run out while this process stands still.
+   */
+  private static final int TURNS_TO_SETTLE = 30;
+
   private static final long UNSURE_PERIOD_NANOS = Duration.ofMillis(100).toNanos();
   private static final long STEADY_PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -24,7 +32,10 @@ final class BalancerWatch {
   /** The servers that the latest new connections reached, the oldest first. */
   private final List<String> servers = new ArrayList<>();
 
+  private final Set<String> everReached = new HashSet<>();
   private long triedAt;
+  private int turnsLeft;
+  private boolean oneCameBack;
 
   BalancerWatch(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
@@ -33,14 +44,22 @@ final class BalancerWatch {
 
   /** Whether the caller should open a new connection now. Only one caller is told so. */
   boolean takeTurn() {
-    boolean steady = servers.size() == REMEMBERED && changes() == 0;
+    boolean steady = servers.size() == REMEMBERED && changes() == 0 && !hasJustMoved();
     long now = nanoTime.getAsLong();
     boolean due = now - triedAt >= (steady ? STEADY_PERIOD_NANOS : UNSURE_PERIOD_NANOS);
     triedAt = due ? now : triedAt;
+    if (due && hasJustMoved()) {
+      turnsLeft--;
+    }
     return due;
   }
 
   void reached(String server) {
+    boolean known = !everReached.add(server);
+    if (!servers.isEmpty() && !server.equals(servers.get(servers.size() - 1))) {
+      oneCameBack = known || isWavering();
+      turnsLeft = TURNS_TO_SETTLE;
+    }
     servers.add(server);
     if (servers.size() > REMEMBERED) {
       servers.remove(0);
@@ -49,6 +68,16 @@ final class BalancerWatch {
 
   boolean isBalancing() {
     return changes() >= CHANGES_OF_A_BALANCER;
+  }
+
+  /** Whether the endpoint has lately led to another server than before. */
+  boolean hasJustMoved() {
+    return turnsLeft > 0;
+  }
+
+  /** Whether it has lately led back to an earlier server, which no single restart explains. */
+  boolean isWavering() {
+    return isBalancing() || (oneCameBack && hasJustMoved());
   }
 
   private long changes() {

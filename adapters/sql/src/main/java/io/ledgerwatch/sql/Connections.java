@@ -7,7 +7,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -30,6 +29,8 @@ public final class Connections implements AutoCloseable {
   /** Every process gives this same state, whichever server its question reached. */
   private static final CopyState BALANCER = new CopyState("balancer", "", "", 0);
 
+  private static final String WAVERING = " among other servers";
+
   /** No failover is undone sooner, and no balancer keeps to one server for longer. */
   private static final Duration SHORTEST_REIGN = Duration.ofSeconds(5);
 
@@ -41,8 +42,8 @@ public final class Connections implements AutoCloseable {
   private final String whoQuery;
   private final Answerers answerers = new Answerers();
 
-  /** The open connections that may be kept. */
-  private final Set<Connection> current = Collections.newSetFromMap(new IdentityHashMap<>());
+  /** The open connections that may be kept, each with the server that it has reached. */
+  private final IdentityHashMap<Connection, String> current = new IdentityHashMap<>();
 
   private @Nullable BalancerWatch balancer;
   private boolean closed;
@@ -94,11 +95,35 @@ public final class Connections implements AutoCloseable {
   }
 
   /**
-   * The state of the endpoint, given that of the server which answered. While a watched endpoint
-   * balances, a change of server is no restart, and so excuses no read that goes back.
+   * The state of a follower's endpoint, given that of the server which answered. While a watched
+   * endpoint balances, a change of server is no restart, and so excuses no read that goes back.
    */
   public synchronized CopyState stateOfTheEndpoint(CopyState ofOneServer) {
     return balancer != null && balancer.isBalancing() ? BALANCER : ofOneServer;
+  }
+
+  /**
+   * The state of a member's endpoint, given that of the server which answered. A name or a proxy
+   * may lead a few connections to another server, and then to the first again. Equal tokens before
+   * and after would hide that, so they differ for a while, and reads may go back meanwhile.
+   */
+  public synchronized CopyState stateOfAMember(CopyState own) {
+    boolean showsAMove = !own.life().isEmpty();
+    if (balancer == null || !(showsAMove ? balancer.isWavering() : balancer.hasJustMoved())) {
+      return own;
+    }
+    return new CopyState(
+        showsAMove ? own.life() + WAVERING : "",
+        own.tail().isEmpty() ? "" : own.tail() + WAVERING,
+        own.history(),
+        own.historyStart(),
+        true,
+        own.breaks(),
+        own.historyBegan());
+  }
+
+  synchronized String serverOf(Connection lent) {
+    return current.getOrDefault(lent, "");
   }
 
   /** Does the work, or throws a {@link StoreException} whose cause is the driver's exception. */
@@ -156,7 +181,7 @@ public final class Connections implements AutoCloseable {
   /** Keeps a sound connection, and closes any other. */
   public void giveBack(Connection connection, boolean sound) {
     synchronized (this) {
-      if (sound && !closed && current.contains(connection)) {
+      if (sound && !closed && current.containsKey(connection)) {
         idle.push(new Idle(connection, nanoTime.getAsLong()));
         return;
       }
@@ -211,14 +236,17 @@ public final class Connections implements AutoCloseable {
     List<Connection> others = List.of();
     synchronized (this) {
       noteChange(who);
-      if (answerers.note(who) && !answerers.balances()) {
-        others = takeIdle();
-        current.clear();
-      }
+      answerers.note(who);
       if (balancer != null) {
         balancer.reached(who);
       }
-      current.add(connection);
+      current.put(connection, who);
+      if (!(balancer == null ? answerers.balances() : balancer.isBalancing())) {
+        current.values().removeIf(other -> !other.equals(who));
+        others =
+            idle.stream().map(Idle::connection).filter(one -> !current.containsKey(one)).toList();
+        idle.removeIf(one -> !current.containsKey(one.connection));
+      }
     }
     others.forEach(Connections::discard);
     return connection;

@@ -23,6 +23,17 @@ public record LedgerNames(
     Optional<String> accountKey,
     Optional<String> accountCurrency,
     List<String> currencyCodes) {
+  /** The options that describe a team's ledger. */
+  public static final List<String> OPTIONS =
+      List.of(
+          "setup",
+          "account_table",
+          "account_id",
+          "account_balance",
+          "account_key",
+          "account_currency",
+          "currency_codes");
+
   /** The {@link #accountId} beside an {@link #accountKey}, unless the plan names one. */
   private static final String ADDED_ID = "ledgerwatch_number";
 

@@ -156,7 +156,8 @@ public record Reads(Dialect dialect) {
 
   private void collectStrays(Connection connection, SqlTable table, Map<Long, byte[]> into)
       throws SQLException {
-    String sql = select(table) + " < 0 OR " + dialect.quotedId(table) + " >= " + Keys.FIRST_STRAY;
+    String id = dialect.quotedId(table);
+    String sql = select(table) + " < 0 OR %s >= %d OR %1$s IS NULL".formatted(id, Keys.FIRST_STRAY);
     collect(connection, table, connection.prepareStatement(sql), into);
   }
 
@@ -166,7 +167,9 @@ public record Reads(Dialect dialect) {
     try (query;
         ResultSet rows = query.executeQuery()) {
       while (rows.next()) {
-        into.merge(table.key(rows.getLong(1)), table.read(rows.getString(2)), Reads::both);
+        long id = rows.getLong(1);
+        long key = rows.wasNull() ? table.keyWithoutId() : table.key(id);
+        into.merge(key, table.read(rows.getString(2)), Reads::both);
       }
     } catch (SQLException e) {
       if (!dialect.lacksTable(connection, e)) {

@@ -25,6 +25,7 @@ public final class SqlSnapshot implements Snapshots.Snapshot {
   private final Reads reads;
   private final Shelter.Maker shelters;
   private final Connection connection;
+  private final String server;
   private boolean isPrefix;
   private boolean ended;
   private long rows;
@@ -39,6 +40,7 @@ public final class SqlSnapshot implements Snapshots.Snapshot {
     this.threads = threads;
     this.reads = reads;
     connection = connections.take();
+    server = connections.serverOf(connection);
   }
 
   /** {@code isPrefix} is asked just before the snapshot is taken and just after: both must hold. */
@@ -71,6 +73,11 @@ public final class SqlSnapshot implements Snapshots.Snapshot {
   @Override
   public boolean isPrefix() {
     return isPrefix;
+  }
+
+  /** Who its server said it is. It is empty if the endpoint had already moved on from that one. */
+  public String server() {
+    return server;
   }
 
   /** Any other question, on the snapshot's connection. */

@@ -107,6 +107,11 @@ public enum SqlTable {
     return new KeyRange(keys().from(), Keys.of(number, Keys.FIRST_STRAY));
   }
 
+  /** The stray key of every row with no id, such as an account that a ledger opens by itself. */
+  public long keyWithoutId() {
+    return key(Long.MIN_VALUE);
+  }
+
   /** The key of a row. An id that no key can hold, such as a negative one, gets a stray key. */
   public long key(long id) {
     boolean own = id >= 0 && id < Keys.FIRST_STRAY;

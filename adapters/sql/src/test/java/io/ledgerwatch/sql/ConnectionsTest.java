@@ -14,9 +14,12 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ConnectionsTest {
+  private static final CopyState FORWARD = new CopyState("a", "a", "", 0);
+
   private final Deque<String> servers = new ArrayDeque<>();
   private final Connections connections =
       new Connections("proxy", "who", () -> to(servers.remove()));
@@ -111,6 +114,45 @@ class ConnectionsTest {
     callsThrough(Collections.nCopies(100, "a"), 100);
 
     assertThat(100 - servers.size()).as("connections in ten seconds").isEqualTo(16 + 4);
+  }
+
+  @Test
+  void aMemberThatMovesOnOnceIsHeldToItsPastFromTheFirstRead() {
+    callsThrough(List.of("a", "b"), 100);
+
+    assertThat(connections.stateOfAMember(FORWARD)).isEqualTo(FORWARD);
+    assertThat(connections.stateOfAMember(CopyState.UNKNOWN).mayGoBack())
+        .as("unless no token shows the move")
+        .isTrue();
+  }
+
+  @Test
+  void aMemberThatLeadsBackToAServerMayGoBackHoweverLongItsCallerStandsStill() {
+    callsThrough(List.of("a", "b", "a", "a"), 60_000);
+
+    CopyState state = connections.stateOfAMember(FORWARD);
+    assertThat(state.mayGoBack()).isTrue();
+    assertThat(List.of(state.life(), state.tail())).doesNotContain("a");
+  }
+
+  @Test
+  void aMemberThatHasSettledKeepsNoStrayConnectionAndIsHeldToItsPastAgain() {
+    long[] nanos = {0};
+    connections.watchForABalancer(() -> nanos[0]);
+    servers.addAll(List.of("a", "b", "a", "b", "a"));
+    Stream.generate(connections::take)
+        .limit(5)
+        .toList()
+        .forEach(each -> connections.giveBack(each, true));
+    servers.addAll(Collections.nCopies(40, "a"));
+    for (int turn = 0; turn < 30; turn++) {
+      assertThat(connections.stateOfAMember(FORWARD).mayGoBack()).isTrue();
+      nanos[0] += Duration.ofMillis(100).toNanos();
+      connections.call(Object::toString);
+    }
+
+    assertThat(connections.stateOfAMember(FORWARD)).isEqualTo(FORWARD);
+    assertThat(Stream.generate(connections::take).limit(5)).map(Object::toString).containsOnly("a");
   }
 
   /** Makes as many calls as there are servers for new connections, and says who answered. */

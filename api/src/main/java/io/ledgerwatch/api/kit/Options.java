@@ -37,8 +37,14 @@ public final class Options {
 
   /** Refuses any option but those for credentials and TLS, and those named here. */
   public Options(Map<String, String> values, String... known) {
+    this(values, List.of(), known);
+  }
+
+  /** The same, with some that several adapters share. */
+  public Options(Map<String, String> values, List<String> shared, String... known) {
     this.values = values;
     Set<String> allowed = new TreeSet<>(COMMON);
+    allowed.addAll(shared);
     allowed.addAll(List.of(known));
     for (String name : values.keySet()) {
       if (name.equals(WRITE_ENDPOINT) && !allowed.contains(name)) {

@@ -4,22 +4,35 @@ import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.api.IngredientSupport.Count;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Transactions;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
-/** A run's spellings, among which transfers take turns. Any thread may call it. */
+/**
+ * A run's spellings. A transfer's receipt decides which it gets, so a report can tell how a wrong
+ * commit was written. Any thread may call it.
+ */
 public final class Spellings {
   private final List<Ingredient> all;
-  private final AtomicLong turn = new AtomicLong();
   private final Map<String, Count> counts = new ConcurrentHashMap<>();
 
   public Spellings(List<Ingredient> ingredients) {
-    all = ingredients.stream().filter(one -> one.kind() == Ingredient.Kind.SPELLING).toList();
+    all =
+        ingredients.stream()
+            .filter(one -> one.kind() == Ingredient.Kind.SPELLING)
+            .sorted(Comparator.comparing(Ingredient::name))
+            .toList();
+  }
+
+  /** Chooses the spelling for a receipt's text. There must be one, and they are sorted by name. */
+  public static <T> T choose(List<T> spellings, String receipt) {
+    return spellings.get(
+        Math.floorMod(new SplittableRandom(receipt.hashCode()).nextLong(), spellings.size()));
   }
 
   public boolean isEmpty() {
@@ -42,9 +55,9 @@ public final class Spellings {
     return transfers;
   }
 
-  /** Sends one transfer with the spelling whose turn it is, and counts how that has ended. */
-  public void useNext(Function<Ingredient, Count> send) {
-    Ingredient spelling = all.get(Math.floorMod(turn.getAndIncrement(), all.size()));
+  /** Sends one transfer with its spelling, and counts how that has ended. */
+  public void use(SpelledTransfer transfer, Function<Ingredient, Count> send) {
+    Ingredient spelling = choose(all, transfer.receipt());
     try {
       counts.merge(spelling.name(), send.apply(spelling), Count::plus);
     } catch (StoreException e) {

@@ -142,4 +142,18 @@ public final class Layout {
     }
     return pieces;
   }
+
+  /** Cuts a piece of a snapshot into so many of about equal size, if it has enough accounts. */
+  public List<Piece> cut(Piece piece, int count) {
+    KeyRange range = piece.range();
+    long end = Math.min(range.to(), accounts);
+    long rows = Math.max(1, (end - range.from() + count - 1) / count);
+    List<Piece> slices = new ArrayList<>();
+    long from = range.from();
+    for (; from + rows < end; from += rows) {
+      slices.add(piece.within(new KeyRange(from, from + rows)));
+    }
+    slices.add(piece.within(new KeyRange(from, range.to())));
+    return slices;
+  }
 }

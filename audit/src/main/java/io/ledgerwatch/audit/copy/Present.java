@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,11 +73,12 @@ public record Present(
 
   private static CompletableFuture<Present> read(
       Store store, String copy, @Nullable Consumer<Rows> reader, List<Rows> accounts) {
+    Map<Long, Long> reached = slotTable();
     return new CurrentSnapshots(store, copy)
         .look(
             (snapshot, shown) ->
                 WantedRows.SLOTS
-                    .from(snapshot)
+                    .from(snapshot, page -> note(page, reached))
                     .thenCompose(
                         slots ->
                             (reader != null
@@ -88,7 +90,7 @@ public record Present(
                                         new Present(
                                             Heartbeat.read(marker.values(), 0),
                                             CurrentSnapshots.position(snapshot),
-                                            reached(slots),
+                                            reached,
                                             accounts))));
   }
 
@@ -110,7 +112,7 @@ public record Present(
    * @param since every change of the slots from then to this snapshot or beyond, in order
    */
   public Present withSlotsBefore(List<Exhibit.Change> since) {
-    Map<Long, Long> then = new HashMap<>();
+    Map<Long, Long> then = slotTable();
     since.forEach(
         change ->
             then.putIfAbsent(
@@ -121,8 +123,13 @@ public record Present(
 
   /** The same, less the slots with these keys. */
   public Present without(LongPredicate slots) {
-    Map<Long, Long> others = new HashMap<>(reached);
-    others.keySet().removeIf(slots::test);
+    Map<Long, Long> others = slotTable();
+    reached.forEach(
+        (key, sequence) -> {
+          if (!slots.test(key)) {
+            others.put(key, sequence);
+          }
+        });
     return new Present(heartbeat, position, others, accounts);
   }
 
@@ -132,11 +139,15 @@ public record Present(
         .anyMatch(slot -> slot.getValue() > reached.getOrDefault(slot.getKey(), 0L));
   }
 
-  private static Map<Long, Long> reached(Rows slots) {
-    Map<Long, Long> reached = new HashMap<>();
+  /** A fleet has a million slots, and most of their keys collide in a {@link HashMap}. */
+  private static Map<Long, Long> slotTable() {
+    return new Long2LongHashMap(16, 0.65f, Long.MIN_VALUE, false);
+  }
+
+  /** Pages may come on a node's only network thread, which one pass over them all would block. */
+  private static void note(Rows slots, Map<Long, Long> reached) {
     for (int i = 0; i < slots.size(); i++) {
       reached.put(slots.keys().get(i), Receipt.reached(Receipt.read(slots.values(), i)));
     }
-    return reached;
   }
 }

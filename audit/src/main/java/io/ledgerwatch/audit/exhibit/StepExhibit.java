@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param commit the same, or the copy's own position if no member shows its transfer
  * @param keys the rows to be judged
  * @param changes every change to those rows in the step, and every receipt that names them
- * @param held what reads gave for the rows {@link #writtenOnlyByPeers}. Null for a borrower, whose
- *     history leaves a write out only after such a read, for a silent member whose history lists
- *     every write, and if an older release stored it
+ * @param held what reads, or the next writes there, gave for the rows {@link #writtenOnlyByPeers}.
+ *     Null for a borrower, whose history leaves a write out only after such a read, for a silent
+ *     member whose history lists every write, and if an older release stored it
  * @param afterAGap whether the copy went unread for a time since its rows were last verified
  */
 public record StepExhibit(

@@ -216,7 +216,9 @@ public final class Join {
     }
     if (page.whole() && !overtaken) {
       for (StreamJoin stream : List.copyOf(streams.values())) {
-        stream.endsAt(intentsOf.getOrDefault(stream.stream, 0L), window);
+        long logEnd = intentsOf.getOrDefault(stream.stream, 0L);
+        stream.forgetFrom(logEnd);
+        stream.endsAt(logEnd, window);
         if (!intentsOf.containsKey(stream.stream) && stream.floor() == stream.end()) {
           streams.remove(stream.stream);
           rings.retire(stream.stream);

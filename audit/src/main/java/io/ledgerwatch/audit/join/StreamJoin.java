@@ -130,12 +130,24 @@ final class StreamJoin {
 
   /** The committed transfers that no window shows, though they were known by some answer. */
   LongStream overdue(int poll) {
-    return LongStream.range(floor, logged)
+    // No answer came before an inherited window, and a new leader has millions of outcomes after
+    // it.
+    return LongStream.range(floor, poll == 0 ? floor : logged)
         .filter(
             sequence -> {
               int i = (int) (sequence - base);
               return windows[i] == 0 && isCommitted(i) && knownAt[i] <= poll;
             });
+  }
+
+  /**
+   * Forgets the last intents, if the whole log lacks them. They were never recorded or sent, and a
+   * later writer of the stream gives their sequence numbers to others.
+   */
+  void forgetFrom(long logEnd) {
+    while (logged > Math.max(logEnd, firm) && !isCommitted((int) (logged - 1 - base))) {
+      states[(int) (--logged - base)] = Outcomes.OPEN;
+    }
   }
 
   /** Reports the receipts through a window that lie beyond the end of the stream in the log. */

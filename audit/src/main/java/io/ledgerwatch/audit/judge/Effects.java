@@ -1,8 +1,10 @@
 package io.ledgerwatch.audit.judge;
 
 import io.ledgerwatch.audit.Kind;
+import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.exhibit.DisputeExhibit;
 import io.ledgerwatch.audit.exhibit.DropsExhibit;
+import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.ListingExhibit;
 import io.ledgerwatch.audit.exhibit.LossExhibit;
 import io.ledgerwatch.audit.exhibit.MemberRollback;
@@ -14,6 +16,7 @@ import io.ledgerwatch.audit.exhibit.StoredRowExhibit;
 import io.ledgerwatch.audit.exhibit.VanishedExhibit;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Tells whether one event explains another that may sort before it, as its bounds are wider. */
 final class Effects {
@@ -167,9 +170,18 @@ final class Effects {
   /** A borrowed history joins answers from before and after its lender went back. */
   private static boolean ofALendersLoss(Setting setting, Event cause, Event effect) {
     return cause.copies().contains(setting.copies().get(0))
-        && effect.isWrongInItself()
         && setting.borrowers().containsAll(effect.copies())
-        && effect.anomaly().badAt() >= cause.anomaly().badAt();
+        && ((effect.isWrongInItself() && effect.anomaly().badAt() >= cause.anomaly().badAt())
+            || isOfALostTransfer(effect.exhibit(), cause.anomaly().badAt()));
+  }
+
+  /** A borrower puts a receipt that its lender no longer lists before the first lost version. */
+  private static boolean isOfALostTransfer(Exhibit exhibit, long firstLost) {
+    Stream<Transfer> logged =
+        exhibit instanceof PlacementExhibit placement
+            ? Stream.ofNullable(placement.logged())
+            : exhibit instanceof StepExhibit step ? step.logged().stream() : Stream.empty();
+    return logged.anyMatch(transfer -> transfer.version() >= firstLost);
   }
 
   /** Across a gap a row is known only to have gone wrong somewhere, unless a commit shows where. */

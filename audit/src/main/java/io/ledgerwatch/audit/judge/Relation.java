@@ -70,14 +70,13 @@ enum Relation {
   SAME_COMMIT(Reach.OWN) {
     @Override
     boolean holds(Group group, Event later) {
-      return !later.is(Kind.LOST_HISTORY)
-          && group.any(earlier -> earlier.isOfCommitOf(later) && earlier.blamesAlike(later));
+      return !later.is(Kind.LOST_HISTORY) && group.any(earlier -> isSeenAgain(earlier, later));
     }
 
     /** A second sight of a commit that was only carried blames no more than the first. */
     @Override
     Reach reach(Group group, Event later) {
-      return group.any(earlier -> earlier.isOfCommitOf(later) && !group.carries(earlier))
+      return group.any(earlier -> isSeenAgain(earlier, later) && !group.carries(earlier))
           ? Reach.OWN
           : Reach.CARRIED;
     }
@@ -295,6 +294,10 @@ enum Relation {
         || !later.copies().containsAll(cause.copies())
         || metDifferentRows(later)
         || (cause.is(Kind.MISSING_LEG) && group.any(one -> one.is(Kind.STRAY_WRITE)));
+  }
+
+  private static boolean isSeenAgain(Event earlier, Event later) {
+    return earlier.isOfCommitOf(later) && earlier.blamesAlike(later);
   }
 
   private static boolean holdsSeveralTransfers(Event event) {

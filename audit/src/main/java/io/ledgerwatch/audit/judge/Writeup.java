@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 final class Writeup {
   private static final int MAX_LISTED = 32;
 
+  private static final String SUSPECT =
+      "That commit is the suspect, but it is not proven to be the cause. The copy's history lacks one of its writes, and that row could not be read there."
+          + " A history can leave out a write that changes nothing, so the row may instead have been damaged earlier, to exactly its new balance.";
+
   private Writeup() {}
 
   static Finding finding(Group entry) {
@@ -85,8 +89,9 @@ final class Writeup {
             : mayBeInnocent
                 ? "The transfer may have read a balance that was already wrong on %s, so it is not named as the cause."
                     .formatted(Explanation.names(unexamined))
-                : "The copies %s before that commit, so it is not named as the cause."
-                    .formatted(unread ? "may have differed" : "differed");
+                : unread
+                    ? SUSPECT
+                    : "The copies differed before that commit, so it is not named as the cause.";
     // A commit that the first member has not shown is known only to follow a heartbeat.
     boolean unbounded = !anomaly.isPlaced() && isUnseenOn(setting.copies().get(0), entry);
     long beforeASwap =

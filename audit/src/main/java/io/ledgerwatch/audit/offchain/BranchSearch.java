@@ -88,6 +88,11 @@ public record BranchSearch(
         .toList();
   }
 
+  /** Whether nothing speaks against a suspect but that it showed an earlier heartbeat than most. */
+  public boolean mayOnlyBeLate(String copy) {
+    return fork == null && stranded(copy).isEmpty();
+  }
+
   /**
    * The rows of the acknowledged transfers that a suspect has and most lack, the earliest first.
    */

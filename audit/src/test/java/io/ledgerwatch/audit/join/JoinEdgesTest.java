@@ -110,6 +110,33 @@ class JoinEdgesTest {
   }
 
   @Test
+  void theNumberOfAnAbortedIntentThatAWholePageLacksMayBeGivenToACommit() {
+    whole(1, outcomes(0, ABORTED, OPEN));
+    partial(1, outcomes(0, ABORTED, OPEN, ABORTED, ABORTED));
+    whole(1, outcomes(0, ABORTED, OPEN));
+    show(2, 2, 3);
+    assertThat(suspects()).isEmpty();
+
+    whole(2, outcomes(0, ABORTED, OPEN, ACKNOWLEDGED));
+    assertThat(suspects()).containsExactly(3L);
+  }
+
+  @Test
+  void aCommitThatAWholePageLacksIsNotForgotten() {
+    whole(1, outcomes(0, OPEN, ACKNOWLEDGED));
+    whole(1, outcomes(0, OPEN));
+    show(1);
+    assertThat(join.overdue()).containsExactly(new TransferId(STREAM, 1));
+  }
+
+  @Test
+  void anAbortedIntentThatAWholePageHasIsNotForgotten() {
+    whole(1, outcomes(0, OPEN, ABORTED));
+    show(2, 1);
+    assertThat(suspects()).containsExactly(1L);
+  }
+
+  @Test
   void aWindowIsClearedAsSoonAsItsReceiptsCome() {
     whole(2, outcomes(0, ACKNOWLEDGED));
     show(1, 0);

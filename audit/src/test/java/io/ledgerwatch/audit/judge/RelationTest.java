@@ -417,6 +417,20 @@ class RelationTest {
   }
 
   @Test
+  void aTransferThatOneCopySkippedAndThatCarriedItsErrorBlamesNoOtherCopy() {
+    Setting unlisted = new Setting(SETTING.bank(), ALL, false, false, List.of());
+    List<Event> events =
+        List.of(
+            seen(Kind.MISSING_COMMIT, "a", 10).event(),
+            seen(Kind.WRONG_BALANCE, "b", 11).ofTransfer(10).since(10).holding("105").event(),
+            seen(Kind.WRONG_BALANCE, "c", 13).ofTransfer(10).since(12).holding("105").event());
+
+    assertThat(Grouping.entries(unlisted, events, COVERED))
+        .singleElement()
+        .satisfies(entry -> assertThat(entry.finding().copies()).containsExactly("a"));
+  }
+
+  @Test
   void withNoRowHistoryAnErrorMayChangeItsSizeWithinAStep() {
     Setting unlisted = new Setting(SETTING.bank(), ALL, false, false, List.of());
     Event skip = seen(Kind.MISSING_COMMIT, "a", 10).event();

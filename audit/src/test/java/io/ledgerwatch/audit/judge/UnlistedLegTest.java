@@ -50,6 +50,7 @@ class UnlistedLegTest {
     assertThat(finding(holding("95"), READ).firstProven()).isFalse();
     Finding entry = finding(holding("95"), B_IS_AWAY);
     assertThat(entry.firstBadCommit()).isNull();
+    assertThat(entry.summary()).contains("The copies differed before that commit");
     assertThat(entry.accounts().get(0).actual()).containsEntry("b", "95");
   }
 
@@ -58,6 +59,7 @@ class UnlistedLegTest {
     Finding entry = finding(STEP.holding(List.of()), B_IS_AWAY);
     assertThat(entry.firstBadCommit()).isNull();
     assertThat(entry.goodThrough()).isEqualTo(40);
+    assertThat(entry.summary()).contains("at version 51", "That commit is the suspect");
     assertThat(entry.accounts().get(0).actual()).containsOnlyKeys("a");
   }
 

@@ -97,6 +97,11 @@ final class Cues {
     }
   }
 
+  /** For how long it has now waited for the cluster to be well, with no fault in force. */
+  Duration waited(long nowMillis) {
+    return Duration.ofMillis(vigil == null ? 0 : nowMillis - waitsSinceMillis);
+  }
+
   /** Whether the cluster stayed unwell, so that the rest of the list will never come. */
   boolean abandoned() {
     return abandoned;

@@ -305,6 +305,11 @@ public final class Injector implements AutoCloseable {
     return schedule.hasOneBy(commands.nowMillis() + time.toMillis());
   }
 
+  /** For how long the next fault, or the end of the load, has waited for the store to recover. */
+  public Duration waitedForRecovery() {
+    return cues.waited(commands.nowMillis());
+  }
+
   /** Whether all that was due has been done. */
   public boolean idle() {
     return waiting.isEmpty() && operations.idle();

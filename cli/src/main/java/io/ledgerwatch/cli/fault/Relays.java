@@ -140,6 +140,7 @@ public final class Relays implements AutoCloseable {
       List<NetworkFault> inForce = lookUp();
       String server = to.orElse(NetworkFault.MANAGER);
       return from.isPresent()
+          && !from.get().equals(SocketOwners.LAUNCHER)
           && (fromCaller
               ? NetworkFault.drops(inForce, from.get(), server)
               : NetworkFault.drops(inForce, server, from.get()));

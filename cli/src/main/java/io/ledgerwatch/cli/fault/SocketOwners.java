@@ -9,23 +9,27 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringTokenizer;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Tells which node of a run holds a TCP socket, from what Linux shows of its own processes. */
 public final class SocketOwners {
+  /** The holder of this process's own sockets, for which every node would be searched in vain. */
+  static final String LAUNCHER = "";
+
   private static final Path TABLES = Path.of("/proc/self/net");
-  private static final Pattern SPACES = Pattern.compile(" +");
 
   /** The state and the empty queues of a closed socket. Most of a busy machine's are such. */
   private static final String TIME_WAIT = " 06 00000000:00000000 ";
@@ -72,14 +76,16 @@ public final class SocketOwners {
   private Map<String, Holder> readHolders() {
     usual.removeIf(each -> !each.process.isAlive());
     Map<String, Holder> found = new HashMap<>();
+    Function<ProcessHandle, Stream<ProcessHandle>> below = Descendants.now();
     for (JsonNode node : Json.MAPPER.readTree(RunFolder.read(folder.nodesFile()).orElse("[]"))) {
       boolean ours = node.get("side").asString().equals("harness");
       ProcessHandle.of(node.get("pid").asLong()).stream()
-          .flatMap(
-              root -> Stream.concat(Stream.of(root), ours ? Stream.of() : Descendants.of(root)))
+          .flatMap(root -> Stream.concat(Stream.of(root), ours ? Stream.of() : below.apply(root)))
           .map(process -> new Holder(node.get("name").asString(), process))
           .forEach(holder -> openFiles(holder.process).forEach(file -> found.put(file, holder)));
     }
+    Holder launcher = new Holder(LAUNCHER, ProcessHandle.current());
+    openFiles(launcher.process).forEach(file -> found.putIfAbsent(file, launcher));
     return found;
   }
 
@@ -95,8 +101,7 @@ public final class SocketOwners {
             .lines()
             .skip(1)
             .filter(line -> !line.contains(TIME_WAIT))
-            // sl, local address:port, remote address:port, six more, inode
-            .map(line -> SPACES.split(line.strip(), 11))
+            .map(SocketOwners::fields)
             .forEach(
                 row -> found.put(port(row[1]) + " " + port(row[2]), "socket:[" + row[9] + "]"));
       } catch (NoSuchFileException e) {
@@ -106,6 +111,14 @@ public final class SocketOwners {
       }
     }
     return found;
+  }
+
+  /** They are sl, local address:port, remote address:port, six more, and the inode. */
+  private static String[] fields(String line) {
+    StringTokenizer words = new StringTokenizer(line, " ");
+    String[] fields = new String[10];
+    Arrays.setAll(fields, any -> words.nextToken());
+    return fields;
   }
 
   private static List<String> openFiles(ProcessHandle process) {

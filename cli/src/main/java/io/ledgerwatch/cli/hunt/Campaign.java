@@ -238,13 +238,18 @@ public final class Campaign {
     return over || !seeds.hasNext() ? OptionalLong.empty() : OptionalLong.of(seeds.nextLong());
   }
 
-  private void runSeed(long seed, CampaignFolder out) throws IOException, InterruptedException {
+  private Plan planOf(long seed) {
     Plan drawn = ingredients.plan(seed);
-    Plan plan =
-        ingredients.choosesCluster(drawn)
-            ? draw.on(drawn).plan(seed, Electorate.of(drawn.store()).known())
-            : draw.plan(drawn, seed, electorate.known());
-    RunProcess run = new RunProcess(out.dir(), "seed-" + seed, plan);
+    if (ingredients.isCalm(seed)) {
+      return draw.calm(drawn, seed);
+    }
+    return ingredients.choosesCluster(drawn)
+        ? draw.on(drawn).plan(seed, Electorate.of(drawn.store()).known())
+        : draw.plan(drawn, seed, electorate.known());
+  }
+
+  private void runSeed(long seed, CampaignFolder out) throws IOException, InterruptedException {
+    RunProcess run = new RunProcess(out.dir(), "seed-" + seed, planOf(seed));
     Duration startedAfter = clock.elapsed();
     synchronized (this) {
       running.add(run);

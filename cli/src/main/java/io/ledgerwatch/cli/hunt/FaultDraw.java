@@ -173,6 +173,11 @@ final class FaultDraw {
     return with(start, seed, list);
   }
 
+  /** A seed's plan with no move. */
+  Plan calm(Plan start, long seed) {
+    return with(start, seed, List.of());
+  }
+
   private void check(Move move) {
     Plan plan =
         with(base, base.seed(), List.of(draw(move, Electing.NEVER, new SplittableRandom(0))));
@@ -208,8 +213,10 @@ final class FaultDraw {
               ? (long) (step.lasts() * stretch)
               : random.nextLong(range.get(0).toMillis(), range.get(1).toMillis() + 1);
       boolean held = range.isEmpty() && electing.elects() && step.deposes();
-      // A standby that has restarted may need the leader, so no successor is counted on then.
-      long slack = previous != null && previous.killsStandby() ? lasts : TO_TAKE_OVER.toMillis();
+      // A standby that has restarted or stepped down may need the leader, so no successor is
+      // counted on then.
+      long slack =
+          previous != null && previous.unsettlesStandby() ? lasts : TO_TAKE_OVER.toMillis();
       long limit = held ? 2 * electing.lease().toMillis() + slack : lasts;
       ObjectNode fault = keys(step, limit, held);
       fault.put("after", Spelling.word(previous == null ? Plan.After.READY : Plan.After.PREVIOUS));
@@ -240,7 +247,7 @@ final class FaultDraw {
   /** The plan's own longest pause is left for the store to recover in. */
   private Plan with(Plan start, long seed, List<Drawn> list) {
     ObjectNode tree = ((ObjectNode) start.toTree()).put("seed", seed);
-    long longest = list.stream().mapToLong(Drawn::longestMillis).max().orElseThrow();
+    long longest = list.stream().mapToLong(Drawn::longestMillis).max().orElse(0);
     tree.withObjectProperty("pass")
         .put("min_load", Math.min(MIN_LOAD, start.pass().minLoad()))
         .put(

@@ -6,81 +6,132 @@ import io.ledgerwatch.cli.plan.Ingredients;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The plans that a shrink tries in order to find the ingredients that a failure needs. */
+/**
+ * The plans that a shrink tries in order to find the ingredients that a failure needs. Each
+ * ingredient has a chance of being needed, which the finding suggests and each try corrects. See
+ * journal/shrink.md.
+ */
 final class FewerIngredients {
-  private static final String STATEMENT = io.ledgerwatch.audit.Kind.WRONG_STATEMENT.label() + "-";
+  /** A plan that has all that the failure needs is taken to fail in this share of its runs. */
+  private static final double STRIKES = 0.8;
 
-  private FewerIngredients() {}
+  /** So many of the ingredients that a finding points to are usually needed. */
+  private static final double USUALLY_NEEDED = 1.5;
+
+  private static final double UNLIKELY = 0.02;
+  private static final double POSSIBLE = 0.3;
+  private static final double LIKELY = 0.9;
+
+  private final Plan plan;
+  private final Symptom symptom;
+
+  /** All that may be dropped. A table whose rule is broken always stays. */
+  private final List<IngredientDefinition> all;
+
+  FewerIngredients(Plan plan, Symptom symptom) {
+    this.plan = plan;
+    this.symptom = symptom;
+    all =
+        plan.store().ingredients().use().stream()
+            .filter(one -> !isSize(one) && !symptom.tables().contains(one.name()))
+            .toList();
+  }
+
+  /** Without what the finding does not point to. */
+  Plan focused() {
+    List<IngredientDefinition> cut = all.stream().filter(one -> !symptom.mayComeFrom(one)).toList();
+    return cut.isEmpty() ? plan : without(plan, cut);
+  }
 
   /**
-   * The likeliest cuts first: what the finding does not point to, all ingredients, all but the
-   * spellings or the jobs, one kind, half of a kind, and then each. A table whose rule is broken
-   * always stays.
+   * First the cut that can be expected to drop the most, and then each ingredient by itself.
    *
-   * @param finding the id of the failure
+   * @param hits the plans of the runs that have failed in the same way
+   * @param misses those of the other runs, also of those that are under way
+   * @param tries an ingredient is needed once so many runs have missed that lacked nothing else
    */
-  static List<Plan> of(Plan plan, String finding) {
-    List<IngredientDefinition> all =
-        plan.store().ingredients().use().stream().filter(one -> !isSize(one)).toList();
-    Set<List<IngredientDefinition>> cuts = new LinkedHashSet<>();
-    Set<String> tables = tablesOf(plan, finding);
-    cuts.add(all.stream().filter(one -> !bearsOn(plan, one, tables)).toList());
-    cuts.add(all);
-    for (Kind kept : List.of(Kind.SPELLING, Kind.UPKEEP)) {
-      if (tables.isEmpty() && all.stream().anyMatch(one -> one.kind() == kept)) {
-        cuts.add(all.stream().filter(one -> one.kind() != kept && one.group().isEmpty()).toList());
+  Stream<Plan> next(List<Plan> hits, List<Plan> misses, int tries) {
+    List<List<IngredientDefinition>> lacks =
+        misses.stream()
+            .filter(miss -> miss.faults().equals(plan.faults()))
+            .map(miss -> all.stream().filter(one -> !has(miss, one)).toList())
+            .filter(lacked -> !lacked.isEmpty())
+            .toList();
+    Map<String, Double> chances = chances(hits, lacks);
+    List<IngredientDefinition> open =
+        all.stream()
+            .filter(one -> lacks.stream().filter(withDependents(one)::containsAll).count() < tries)
+            .sorted(Comparator.comparingDouble(one -> -noneNeeded(withDependents(one), chances)))
+            .toList();
+
+    List<IngredientDefinition> best = List.of();
+    for (int count = 1; count <= open.size(); count++) {
+      List<IngredientDefinition> cut = open.subList(0, count);
+      if (count * noneNeeded(cut, chances) > best.size() * noneNeeded(best, chances)) {
+        best = cut;
       }
     }
-    for (Kind kind : Kind.values()) {
-      cuts.add(all.stream().filter(one -> one.kind() == kind).toList());
+    return Stream.concat(Stream.of(best), open.stream().map(List::of))
+        .filter(cut -> !cut.isEmpty())
+        .map(cut -> without(plan, cut));
+  }
+
+  /** By Bayes' rule, a miss makes each ingredient that it lacked more likely to be needed. */
+  private Map<String, Double> chances(List<Plan> hits, List<List<IngredientDefinition>> lacks) {
+    Map<String, Double> chances = new HashMap<>();
+    for (IngredientDefinition one : all) {
+      boolean cleared = hits.stream().anyMatch(hit -> !has(hit, one));
+      chances.put(one.name(), cleared ? UNLIKELY : firstGuess(one));
     }
-    for (Kind kind : Kind.values()) {
-      List<IngredientDefinition> alike = all.stream().filter(one -> one.kind() == kind).toList();
-      cuts.add(alike.subList(0, alike.size() / 2));
-      cuts.add(alike.subList(alike.size() / 2, alike.size()));
+    for (List<IngredientDefinition> lacked : lacks) {
+      double misses = 1 - STRIKES * noneNeeded(lacked, chances);
+      lacked.forEach(one -> chances.merge(one.name(), misses, (was, by) -> was / by));
     }
-    all.forEach(one -> cuts.add(List.of(one)));
-    return cuts.stream()
-        .filter(cut -> !cut.isEmpty() && Collections.disjoint(names(cut), tables))
-        .map(cut -> without(plan, cut))
+    return chances;
+  }
+
+  /** A failure that needs a fault, or names its spelling, seldom needs much else. */
+  private double firstGuess(IngredientDefinition one) {
+    if (symptom.names(one)) {
+      return LIKELY;
+    }
+    if (one.kind() == Kind.SETTING || !symptom.mayComeFrom(one) || !plan.faults().isEmpty()) {
+      return one.group().isEmpty() ? UNLIKELY : 3 * UNLIKELY;
+    }
+    long alike =
+        all.stream()
+            .filter(other -> other.kind() != Kind.SETTING && symptom.mayComeFrom(other))
+            .count();
+    return Math.min(POSSIBLE, USUALLY_NEEDED / alike) / (symptom.spelling().isPresent() ? 3 : 1);
+  }
+
+  private static double noneNeeded(List<IngredientDefinition> cut, Map<String, Double> chances) {
+    return cut.stream()
+        .mapToDouble(one -> 1 - chances.getOrDefault(one.name(), 0.0))
+        .reduce(1, (a, b) -> a * b);
+  }
+
+  private List<IngredientDefinition> withDependents(IngredientDefinition one) {
+    return all.stream()
+        .filter(
+            other ->
+                other.equals(one)
+                    || Ingredients.required(symptom.known(), other.name()).contains(one.name()))
         .toList();
   }
 
-  /** The further tables whose rule a finding is about. There are none if it is about the bank. */
-  static Set<String> tablesOf(Plan plan, String finding) {
-    return tablesOf(known(plan), finding);
-  }
-
-  static Set<String> tablesOf(Map<String, IngredientDefinition> known, String finding) {
-    return finding.startsWith(STATEMENT)
-        ? tables(known, finding.substring(STATEMENT.length()))
-        : Set.of();
-  }
-
-  private static Map<String, IngredientDefinition> known(Plan plan) {
-    return plan.store().ingredients().known(plan.store().kind());
-  }
-
-  /** The further tables that an ingredient is, or is made for. */
-  static Set<String> tables(Map<String, IngredientDefinition> known, String name) {
-    return Stream.concat(Stream.of(name), Ingredients.required(known, name).stream())
-        .filter(one -> known.containsKey(one) && known.get(one).kind() == Kind.TABLE)
-        .collect(Collectors.toSet());
-  }
-
-  private static boolean bearsOn(Plan plan, IngredientDefinition one, Set<String> tables) {
-    return one.kind() == Kind.SETTING || tables(known(plan), one.name()).equals(tables);
+  private static boolean has(Plan plan, IngredientDefinition one) {
+    return plan.store().ingredients().names().contains(one.name());
   }
 
   /** The same plan, with its bank's size no longer tied to a setting. */

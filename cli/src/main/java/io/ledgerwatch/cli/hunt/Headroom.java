@@ -10,10 +10,10 @@ import java.util.function.LongSupplier;
  */
 public final class Headroom {
   /** Another run is added only if the cores would then be no busier than this, on average. */
-  private static final double AIM = 0.85;
+  private static final double AIM = 0.90;
 
   /** Above this, a run that ends is not replaced. */
-  private static final double TOO_BUSY = 0.92;
+  private static final double TOO_BUSY = 0.94;
 
   private final int least;
   private final int most;

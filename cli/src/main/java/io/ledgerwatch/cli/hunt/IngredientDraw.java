@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -36,10 +37,9 @@ import java.util.stream.Stream;
  * have written.
  */
 final class IngredientDraw {
-  private static final String NOT_ASKED_FOR = "not in ingredients.draw";
   private static final int MOST_NAMED = 20;
 
-  /** One seed in this many has no spelling, and so tests the adapter's own way of writing. */
+  /** One in this many seeds with faults has no spelling, and so tests the adapter's own way. */
   private static final int UNSPELLED = 3;
 
   /** One seed in this many has no further table, and leaves the machine to the bank. */
@@ -60,13 +60,22 @@ final class IngredientDraw {
   /** An ingredient's bug strikes within seconds, so many short seeds find more than a few long. */
   private static final String DURATION = "15s";
 
+  private static final String CALM_DURATION = "10s";
+
   /** However often an ingredient has failed, this share of the seeds may still have it. */
   private static final double LEAST_CHANCE = 0.05;
+
+  /**
+   * So many of a table's first failures are put down only to what was drawn for it. The table would
+   * explain them as well, and keeping it out would hide its other bugs.
+   */
+  private static final int TABLES_GRACE = 3;
 
   /** The group of the settings that say what kind of cluster is started. */
   private static final String CLUSTER = "cluster";
 
   private final Tried tried = new Tried();
+  private final Map<String, Integer> brokenRules = new HashMap<>();
   private final Map<String, Set<String>> tablesOf = new HashMap<>();
   private final Map<String, IngredientDefinition> known;
   private final PlanFile file;
@@ -75,6 +84,7 @@ final class IngredientDraw {
   private final IngredientChecks checks = new IngredientChecks();
   private final List<IngredientDefinition> drawable = new ArrayList<>();
   private final Map<String, List<String>> leftOut = new TreeMap<>();
+  private OptionalLong first = OptionalLong.empty();
 
   IngredientDraw(PlanFile file) {
     this.file = file;
@@ -83,7 +93,7 @@ final class IngredientDraw {
     known = given.known(base.store().kind());
 
     for (IngredientDefinition one : known.values()) {
-      tablesOf.put(one.name(), FewerIngredients.tables(known, one.name()));
+      tablesOf.put(one.name(), Symptom.tablesOf(known, one.name()));
       boolean comesAlong = one.always() && !one.requires().isEmpty();
       if (!given.names().contains(one.name()) && !comesAlong) {
         whyNot(one)
@@ -103,19 +113,16 @@ final class IngredientDraw {
   /** The ingredients and combinations that are never drawn, each with the reason. */
   List<String> leftOut() {
     return Stream.concat(
-            leftOut.entrySet().stream()
-                .map(why -> listed(why.getValue(), why.getKey()) + ": " + why.getKey()),
+            leftOut.entrySet().stream().map(why -> listed(why.getValue()) + ": " + why.getKey()),
             given.never().stream()
                 .filter(names -> names.size() > 1)
                 .map(names -> String.join(" with ", names) + ": ingredients.never forbids it"))
         .toList();
   }
 
-  /** A plan that names what to draw leaves out a hundred others, and its author knows that. */
-  private static String listed(Collection<String> names, String why) {
-    return why.equals(NOT_ASKED_FOR) && names.size() > MOST_NAMED
-        ? names.size() + " ingredients"
-        : String.join(", ", names);
+  /** One reason can leave out two hundred, as on a cluster of the user's own. */
+  private static String listed(Collection<String> names) {
+    return names.size() > MOST_NAMED ? names.size() + " ingredients" : String.join(", ", names);
   }
 
   /**
@@ -126,6 +133,7 @@ final class IngredientDraw {
   synchronized Plan plan(long seed) {
     Random random = new Random(new SplittableRandom(seed).split().nextLong());
     Hand hand = new Hand(random);
+    first = first.isPresent() ? first : OptionalLong.of(seed);
     drawable.stream()
         .map(IngredientDefinition::group)
         .filter(group -> !group.isEmpty())
@@ -136,7 +144,7 @@ final class IngredientDraw {
       hand.add(1 + random.nextInt((int) Math.min(MOST_TABLES, Math.max(2, third))), is(Kind.TABLE));
     }
     boolean spelled =
-        random.nextInt(UNSPELLED) > 0
+        (random.nextInt(UNSPELLED) > 0 || isCalm(seed))
             && given.use().stream().noneMatch(one -> one.kind() == Kind.SPELLING);
     hand.addShare(spelled ? random.nextDouble(0.15, 0.85) : 0, is(Kind.SPELLING));
     hand.addShare(random.nextDouble(0.85), is(Kind.SHAPE));
@@ -153,7 +161,24 @@ final class IngredientDraw {
         .values()
         .forEach(level -> hand.addShare(share, level::contains));
     tried.began(seed, hand.use);
-    return hand.use.equals(given.names()) ? base : fitted(using(hand.use)).plan();
+    if (hand.use.equals(given.names())) {
+      return isCalm(seed) ? fitted(file, true).plan() : base;
+    }
+    return fitted(using(hand.use), isCalm(seed)).plan();
+  }
+
+  /**
+   * Whether a seed that has been drawn is to have no faults. Most bugs of ingredients need none,
+   * and such a seed takes a third of the time. The first is never calm, since a campaign needs an
+   * election. The pattern shifts, so that the moves that seeds take in turn all come.
+   */
+  synchronized boolean isCalm(long seed) {
+    return Math.floorMod(seed + Math.floorDiv(seed, Moves.turns()), 2) == 0
+        && !first.equals(OptionalLong.of(seed))
+        && !isTimed()
+        && !drawable.isEmpty()
+        && base.store().throwaway()
+        && base.store().upgradeTo().isEmpty();
   }
 
   /** Whether a seed's plan has drawn the kind of its cluster, on which its faults depend. */
@@ -169,20 +194,23 @@ final class IngredientDraw {
     if (result.verdict() == Verdict.PASS) {
       tried.passed(result.seed(), names);
     } else if (failure != null && !names.isEmpty()) {
-      Set<String> tables = FewerIngredients.tablesOf(known, failure);
+      Symptom symptom = Symptom.of(known, failure, result.spelling());
       List<IngredientDefinition> bearing =
           drawable.stream()
               .filter(one -> names.contains(one.name()))
-              .filter(one -> one.kind() == Kind.SETTING || tables.equals(tablesOf.get(one.name())))
+              .filter(symptom::mayComeFrom)
               .toList();
+      List<String> spared = new ArrayList<>(symptom.tables());
+      spared.removeIf(table -> brokenRules.merge(table, 1, Integer::sum) > TABLES_GRACE);
       // A seed needs one of each group, so those are conditions of a failure and never its cause.
       tried.failed(
           result.seed(),
           bearing.stream().map(IngredientDefinition::name).toList(),
           bearing.stream()
-              .filter(one -> one.group().isEmpty())
+              .filter(one -> one.group().isEmpty() && !spared.contains(one.name()))
               .map(IngredientDefinition::name)
-              .toList());
+              .toList(),
+          symptom.spelling());
     }
   }
 
@@ -253,14 +281,17 @@ final class IngredientDraw {
     }
   }
 
-  private PlanFile fitted(PlanFile drawn) {
+  private PlanFile fitted(PlanFile drawn, boolean calm) {
     double minLoad = Math.min(base.pass().minLoad(), LEAST_RATE / Math.max(1, base.load().rate()));
-    boolean timed =
-        file.sets("duration")
-            || !base.faults().isEmpty()
-            || !base.bugs().isEmpty()
-            || !base.checks().isEmpty();
-    return (timed ? drawn : drawn.set("duration=" + DURATION)).set("pass.min_load=" + minLoad);
+    return (isTimed() ? drawn : drawn.set("duration=" + (calm ? CALM_DURATION : DURATION)))
+        .set("pass.min_load=" + minLoad);
+  }
+
+  private boolean isTimed() {
+    return file.sets("duration")
+        || !base.faults().isEmpty()
+        || !base.bugs().isEmpty()
+        || !base.checks().isEmpty();
   }
 
   /** Those that require another are drawn last, whatever their kind. */
@@ -285,7 +316,7 @@ final class IngredientDraw {
           "they change latency, so with objectives only those in ingredients.draw are drawn");
     }
     if (draw != null && !draw.contains(Ingredients.ALL) && !draw.contains(one.name())) {
-      return Optional.of(NOT_ASKED_FOR);
+      return Optional.of("not in ingredients.draw");
     }
     if (one.weight() == 0) {
       return Optional.of("it has the weight 0, so a run has it only if ingredients.use names it");

@@ -30,8 +30,10 @@ final class Moves {
       this(after, action, target, lasts, Map.of());
     }
 
-    boolean killsStandby() {
-      return target.equals(STANDBYS) && action.equals(Action.KILL.verb());
+    /** Whether it leaves a standby that may need the leader in order to come back. */
+    boolean unsettlesStandby() {
+      return action.equals(Action.FAILOVER.verb())
+          || (target.equals(STANDBYS) && action.equals(Action.KILL.verb()));
     }
 
     /** Whether a store that elects must replace its leader, if this lasts. */
@@ -155,6 +157,11 @@ final class Moves {
               new Step(300, "kill", Servers.CONFIG, 1000)));
 
   private Moves() {}
+
+  /** How many moves the seeds take in turn. */
+  static long turns() {
+    return ALL.stream().filter(Move::inTurn).count();
+  }
 
   /** One step of a rolling upgrade. */
   static Move upgrade(String member) {

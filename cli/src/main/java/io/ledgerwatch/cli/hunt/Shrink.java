@@ -1,169 +1,203 @@
 package io.ledgerwatch.cli.hunt;
 
-import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.launch.Preflight;
-import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.UsageException;
-import io.ledgerwatch.report.Report;
-import io.ledgerwatch.report.Violation;
 import io.ledgerwatch.report.Words;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Future;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Looks for the smallest plan that still fails in the same way as a run did. */
+/**
+ * Looks for the smallest plan that still fails in the same way as a run did. Whenever a job is
+ * free, it starts the try that would be next if none of those under way failed.
+ */
 final class Shrink {
-  private final Violation original;
-  private final Path out;
-  private final ExecutorService pool;
+  private static final int MOST_NAMED = 8;
+
+  private static final Comparator<Plan> BY_SIZE =
+      Comparator.<Plan>comparingInt(plan -> plan.faults().size())
+          .thenComparingInt(plan -> plan.store().ingredients().use().size())
+          .thenComparing(Plan::duration)
+          .thenComparingLong(plan -> plan.bank().accounts());
+
+  /** Runs a plan once, on any thread. */
+  interface Trial {
+    boolean failsAlike(Plan plan) throws IOException, InterruptedException;
+  }
+
+  private record Outcome(Plan plan, boolean fails) {}
+
+  private final Symptom symptom;
+  private final Trial trial;
+  private final CompletionService<Outcome> outcomes;
   private final int jobs;
   private final int tries;
   private final long deadline;
-  private final Set<Plan> tried = new HashSet<>();
+  private final Map<Plan, Boolean> valid = new HashMap<>();
+  private final List<Plan> underWay = new ArrayList<>();
+  private final List<Plan> hits = new ArrayList<>();
 
-  /** The plans of which every try has passed. */
-  private final List<Plan> passed = new ArrayList<>();
+  /** The plan of each run that has not failed in the same way, or not yet. */
+  private final List<Plan> misses = new ArrayList<>();
 
-  /** How many runs have failed in some other way, or were inconclusive. */
-  private int unclear;
-
-  private int runs;
-  private @Nullable RunProcess example;
+  private @Nullable Plan best;
 
   /**
    * A plan is given up after {@code tries} runs that do not fail, since races do not always happen.
    */
-  Shrink(Violation original, Path out, ExecutorService pool, int jobs, int tries, Duration limit) {
-    this.original = original;
-    this.out = out;
-    this.pool = pool;
+  Shrink(Symptom symptom, Trial trial, Executor pool, int jobs, int tries, Duration limit) {
+    this.symptom = symptom;
+    this.trial = trial;
     this.jobs = jobs;
     this.tries = tries;
+    outcomes = new ExecutorCompletionService<>(pool);
     deadline = System.nanoTime() + limit.toNanos();
   }
 
-  /** The smallest plan found, starting from the first of these that fails at all. */
-  Optional<Plan> smallest(List<Plan> starts)
-      throws IOException, InterruptedException, ExecutionException {
-    Optional<Plan> best = firstThatFails(starts);
-    for (Function<Plan, List<Plan>> way :
-        List.<Function<Plan, List<Plan>>>of(
-            Smaller::fewerFaults,
-            this::fewerIngredients,
-            Smaller::shorter,
-            Smaller::fewerAccounts)) {
-      for (Optional<Plan> next = best;
-          next.isPresent();
-          next = firstThatFails(way.apply(next.get()))) {
-        best = next;
-      }
-    }
-    return best;
-  }
-
-  /** The first try is always made. */
-  boolean isOutOfTime() {
-    return runs > 0 && System.nanoTime() - deadline >= 0;
-  }
-
-  /** The last run that failed in the same way. Its folder is kept. */
-  Optional<RunProcess> example() {
-    return Optional.ofNullable(example);
-  }
-
   /**
-   * Runs a plan several times, and counts the runs that fail in the same way.
+   * The smallest plan found. Tries of larger ones may still be under way.
    *
-   * @throws UsageException if one is refused
+   * @param until the run's plan up to its failure
+   * @param whole is tried only if that does not fail
    */
-  int failures(Plan plan, int times) throws IOException, InterruptedException, ExecutionException {
-    List<RunProcess> batch =
-        Stream.generate(() -> new RunProcess(out, "try-" + ++runs, plan)).limit(times).toList();
-    List<Future<Integer>> statuses =
-        pool.invokeAll(batch.stream().<Callable<Integer>>map(run -> run::execute).toList());
-    for (int i = 0; i < times; i++) {
-      if (statuses.get(i).get() == ExitStatus.BAD_USAGE) {
-        Path log = batch.get(i).log();
-        throw new UsageException(
-            "a run was refused, which shows nothing. %s says: %.500s"
-                .formatted(log, Files.readString(log).strip()));
-      }
+  Optional<Plan> smallest(Plan until, Plan whole) throws InterruptedException, ExecutionException {
+    List<Plan> starts = starts(until, whole);
+    search(starts::stream);
+    if (best == null) {
+      search(() -> Stream.of(whole));
     }
+    for (Function<Plan, Stream<Plan>> way :
+        List.<Function<Plan, Stream<Plan>>>of(
+            plan -> Smaller.fewerFaults(plan).stream(),
+            plan -> new FewerIngredients(plan, symptom).next(hits, misses, tries),
+            plan -> isRace(plan) ? Stream.empty() : Smaller.shorter(plan).stream(),
+            plan -> Smaller.fewerAccounts(plan).stream())) {
+      search(() -> Stream.ofNullable(best).flatMap(way));
+    }
+    return Optional.ofNullable(best);
+  }
+
+  /** Runs a plan several times, and counts the runs that fail. No try is under way afterwards. */
+  int failures(Plan plan, int times) throws InterruptedException, ExecutionException {
+    // A try of this plan that is still under way is one of them.
+    Collections.nCopies(Math.max(0, times - Collections.frequency(underWay, plan)), plan)
+        .forEach(this::start);
+    int wanted = times;
     int failures = 0;
-    for (RunProcess run : batch) {
-      Optional<Report> report = run.report();
-      boolean fails = report.filter(one -> failsAlike(plan, one)).isPresent();
-      unclear += fails || report.filter(one -> one.verdict() == Verdict.PASS).isPresent() ? 0 : 1;
-      RunProcess spent = fails ? example : run;
-      if (spent != null) {
-        spent.delete();
-      }
-      example = fails ? run : example;
-      failures += fails ? 1 : 0;
+    while (!underWay.isEmpty()) {
+      Outcome outcome = take();
+      failures += outcome.plan.equals(plan) && wanted-- > 0 && outcome.fails ? 1 : 0;
     }
     return failures;
   }
 
+  /** The first try is always made. */
+  boolean isOutOfTime() {
+    return hits.size() + misses.size() > 0 && System.nanoTime() - deadline >= 0;
+  }
+
   static String size(Plan plan) {
-    List<String> ingredients = plan.store().ingredients().names();
+    return size(plan, Integer.MAX_VALUE);
+  }
+
+  private static String size(Plan plan, int mostNamed) {
+    List<String> names = plan.store().ingredients().names();
+    String with =
+        names.size() > mostNamed ? names.size() + " ingredients" : String.join(", ", names);
     return "%d of the faults, %s of load, %s accounts"
             .formatted(
                 plan.faults().size(),
                 Words.span(plan.duration().toMillis()),
                 Words.count(plan.bank().accounts()))
-        + (ingredients.isEmpty() ? "" : ", with " + String.join(", ", ingredients));
+        + (names.isEmpty() ? "" : ", with " + with);
   }
 
-  /** What has passed with some ingredients is not tried again with only a part of them. */
-  private List<Plan> fewerIngredients(Plan plan) {
-    return FewerIngredients.of(plan, original.id()).stream()
-        .filter(
-            fewer ->
-                passed.stream()
-                    .noneMatch(
-                        one ->
-                            one.faults().equals(fewer.faults())
-                                && one.duration().equals(fewer.duration())
-                                && one.store()
-                                    .ingredients()
-                                    .names()
-                                    .containsAll(fewer.store().ingredients().names())))
-        .toList();
+  /** Most failures with ingredients need no fault, and only what the finding points to. */
+  private List<Plan> starts(Plan until, Plan whole) {
+    if (until.store().ingredients().use().isEmpty()) {
+      return List.of(until);
+    }
+    Plan calm = Smaller.calm(until, whole.duration());
+    Plan next = until.faults().isEmpty() ? calm : until;
+    return List.of(
+        new FewerIngredients(calm, symptom).focused(),
+        new FewerIngredients(next, symptom).focused(),
+        next);
   }
 
-  private Optional<Plan> firstThatFails(List<Plan> plans)
-      throws IOException, InterruptedException, ExecutionException {
-    for (Plan plan : plans) {
-      if (!isOutOfTime() && tried.add(plan) && isValid(plan)) {
-        boolean fails = false;
-        int unclearBefore = unclear;
-        for (int done = 0; done < tries && !fails && !isOutOfTime(); done += jobs) {
-          fails = failures(plan, Math.min(jobs, tries - done)) > 0;
+  /** A run ends at its failure anyway, so less time would only make such a plan fail less often. */
+  private static boolean isRace(Plan plan) {
+    return plan.faults().isEmpty() && !plan.store().ingredients().use().isEmpty();
+  }
+
+  /** Goes on until no candidate is left, and no try is under way that could give a smaller plan. */
+  private void search(Supplier<Stream<Plan>> candidates)
+      throws InterruptedException, ExecutionException {
+    while (true) {
+      Optional<Plan> next =
+          isOutOfTime() ? Optional.empty() : candidates.get().filter(this::isWorthATry).findFirst();
+      if (next.isPresent() && underWay.size() < jobs) {
+        start(next.get());
+      } else if (next.isPresent() || underWay.stream().anyMatch(this::isSmaller)) {
+        Outcome outcome = take();
+        System.err.println(
+            size(outcome.plan, MOST_NAMED) + (outcome.fails ? ": fails" : ": does not fail"));
+        if (outcome.fails && isSmaller(outcome.plan)) {
+          best = outcome.plan;
         }
-        System.err.println(size(plan) + (fails ? ": fails" : ": does not fail"));
-        if (fails) {
-          return Optional.of(plan);
-        } else if (unclear == unclearBefore) {
-          passed.add(plan);
-        }
+      } else {
+        return;
       }
     }
-    return Optional.empty();
+  }
+
+  private void start(Plan plan) {
+    underWay.add(plan);
+    misses.add(plan);
+    var unused = outcomes.submit(() -> new Outcome(plan, trial.failsAlike(plan)));
+  }
+
+  private Outcome take() throws InterruptedException, ExecutionException {
+    try {
+      Outcome outcome = outcomes.take().get();
+      underWay.remove(outcome.plan);
+      if (outcome.fails) {
+        misses.remove(outcome.plan);
+        hits.add(outcome.plan);
+      }
+      return outcome;
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof UsageException refusal) {
+        throw refusal;
+      }
+      throw e;
+    }
+  }
+
+  private boolean isWorthATry(Plan plan) {
+    return isSmaller(plan)
+        && Collections.frequency(misses, plan) < tries
+        && valid.computeIfAbsent(plan, Shrink::isValid);
+  }
+
+  private boolean isSmaller(Plan plan) {
+    return best == null || BY_SIZE.compare(plan, best) < 0;
   }
 
   /** A cut may leave a fault or a bug without what it needs. */
@@ -172,22 +206,8 @@ final class Shrink {
       Preflight.check(PlanFile.of("the smaller plan", plan.toToml()).plan());
       return true;
     } catch (UsageException refusal) {
-      System.err.println(size(plan) + ": not tried: " + refusal.getMessage());
+      System.err.println(size(plan, MOST_NAMED) + ": not tried: " + refusal.getMessage());
       return false;
     }
-  }
-
-  /**
-   * One lost transfer and a thousand are the same failure, though their kinds differ. The broken
-   * rules of two further tables are not, though they have one kind.
-   */
-  private boolean failsAlike(Plan plan, Report report) {
-    return report.violations().stream()
-        .anyMatch(
-            one ->
-                (one.kind().equals(original.kind())
-                        && FewerIngredients.tablesOf(plan, one.id())
-                            .equals(FewerIngredients.tablesOf(plan, original.id())))
-                    || (one.lost() != null && original.lost() != null));
   }
 }

@@ -11,7 +11,6 @@ import io.ledgerwatch.report.Violation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -77,11 +76,11 @@ public final class ShrinkCommand implements Callable<Integer> {
     Path dir = out.create();
     ExecutorService pool = Executors.newFixedThreadPool(atOnce);
     try {
-      Shrink shrink = new Shrink(violation, dir, pool, atOnce, tries, limit);
+      Tries runs = new Tries(whole, report, dir);
+      Shrink shrink = new Shrink(runs.symptom(), runs, pool, atOnce, tries, limit);
       Plan smallest =
           shrink
-              .smallest(
-                  List.of(Smaller.until(whole, seenAt, report.faults()), Smaller.whole(whole)))
+              .smallest(Smaller.until(whole, seenAt, report.faults()), Smaller.whole(whole))
               .orElse(null);
       if (smallest == null) {
         System.out.println(
@@ -99,8 +98,7 @@ public final class ShrinkCommand implements Callable<Integer> {
               .formatted(violation.kind(), shrink.failures(smallest, repeats), repeats);
       RunFolder.replace(file, "# " + rate + "\n" + smallest.toToml());
       System.out.printf("REPRODUCED by %s: %s. %s%n", file, Shrink.size(smallest), rate);
-      shrink
-          .example()
+      runs.keepOnly(smallest)
           .ifPresent(
               one -> System.out.println("One such run is " + one.folder().resolve("report.html")));
       return 0;

@@ -81,6 +81,12 @@ final class Smaller {
     return with(plan, duration, plan.bank(), faults);
   }
 
+  /** The same with no fault. A race can take longer to strike again, so it has twice the time. */
+  static Plan calm(Plan until, Duration longest) {
+    Duration twice = until.duration().multipliedBy(2);
+    return with(until, Collections.min(List.of(longest, twice)), until.bank(), List.of());
+  }
+
   /** All of the plan but its hook. */
   static Plan whole(Plan plan) {
     return with(plan, plan.duration(), plan.bank(), plan.faults());

@@ -41,6 +41,9 @@ final class IngredientRunner implements AutoCloseable {
   /** From so long before a fault is due until twice so long after, upkeep jobs take no rest. */
   static final Duration WARNING = Duration.ofMillis(100);
 
+  /** Jobs meet the start of each recovery. After so long they rest, or it might never end. */
+  private static final Duration SLOW_RECOVERY = Duration.ofSeconds(5);
+
   /** A sound spelling or statement can fail once, as when a router first meets a new shard key. */
   private static final int REHEARSALS = 4;
 
@@ -54,6 +57,7 @@ final class IngredientRunner implements AutoCloseable {
   private volatile long hurriesUntil = System.nanoTime();
   private volatile boolean loading;
   private volatile boolean hasCommitted;
+  private volatile boolean recoversSlowly;
 
   IngredientRunner(Plan plan) {
     this.plan = plan;
@@ -67,6 +71,11 @@ final class IngredientRunner implements AutoCloseable {
   void see(Report report) {
     loading = report.progress().phase() == RunState.Phase.LOAD;
     hasCommitted = report.transfers().committed() > 0;
+  }
+
+  /** Takes how long the store has been unwell since a fault ended. */
+  void seeRecovery(Duration waited) {
+    recoversSlowly = waited.compareTo(SLOW_RECOVERY) > 0;
   }
 
   /** A fault is about to strike. Jobs now run back to back, so that it strikes inside them. */
@@ -188,7 +197,9 @@ final class IngredientRunner implements AutoCloseable {
 
   /** A job may well fail during a fault, so a failure is only counted. */
   private void once(IngredientSupport.Session on, IngredientDefinition job) {
-    if (loading) {
+    // A job that comes along with another ingredient may be what frees the locks of that.
+    boolean isEssential = job.kind() == Ingredient.Kind.UPKEEP && job.always();
+    if (loading && (isEssential || !recoversSlowly)) {
       try {
         upkeep.merge(
             job.name(), on.apply(job.ingredient()) ? Count.WORKED : Count.NONE, Count::plus);

@@ -334,6 +334,7 @@ final class Watch {
       if (injector.strikesWithin(IngredientRunner.WARNING)) {
         deployment.ingredients().hurry();
       }
+      deployment.ingredients().seeRecovery(injector.waitedForRecovery());
       if (injector.applying()) {
         exchange.beat();
       }

@@ -27,7 +27,7 @@ final class Residue {
    */
   private static final Pattern SHARED_THREADS =
       Pattern.compile(
-          "(ForkJoinPool.commonPool|CompletableFutureDelayScheduler|process reaper|Cleaner"
+          "(ForkJoinPool.commonPool|CompletableFutureDelayScheduler|process reaper|(JNA )?Cleaner"
               + "|Attach Listener|globalEventExecutor|PostgreSQL-JDBC-|MariaDb-timeout|BufferPoolPruner"
               + "|grpc-shared-|shared-).*");
 

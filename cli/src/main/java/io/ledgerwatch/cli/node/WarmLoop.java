@@ -83,6 +83,8 @@ public final class WarmLoop {
       }
       KnownSecrets.ofProcess().forgetFiles();
       answers.println(DONE + status);
+      // Otherwise each job's garbage would take up new pages, until the old heap is full.
+      System.gc();
     }
   }
 

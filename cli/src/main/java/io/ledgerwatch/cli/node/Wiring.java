@@ -54,6 +54,7 @@ public record Wiring(
           .add(HostedAdapter.Size.class, "commitGroups", 1)
           .add(RunSpec.class, "checks", List.of())
           .add(RunSpec.class, "keepsReceipts", false)
+          .add(RunSpec.class, "writesDifferences", false)
           .add(RunSpec.class, "likelyRate", 0L)
           .add(RunSpec.class, "readsEverySlot", false)
           .add(RunSpec.class, "startUp", RunSpec.ONE_MACHINE_START_UP)

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.plan;
 
+import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.cli.plan.Node.Role;
 import io.ledgerwatch.harness.RunSpec;
 import java.util.ArrayList;
@@ -66,7 +67,14 @@ public record Topology(List<Node> nodes) {
                 .mapToObj(i -> logs.subList(3 * i, 3 * i + 3))
                 .toList(),
             names(Role.AUDITOR))
-        .checking(plan.checks());
+        .checking(plan.checks())
+        .writing(plan.store().style().writesDifferences() || isSpelled(plan));
+  }
+
+  /** A spelling may add the difference, whatever the plan's style. */
+  private static boolean isSpelled(Plan plan) {
+    return plan.store().ingredients().use().stream()
+        .anyMatch(one -> one.kind() == Ingredient.Kind.SPELLING);
   }
 
   public Topology without(Role role) {

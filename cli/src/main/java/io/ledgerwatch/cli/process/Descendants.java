@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.process;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -12,7 +13,19 @@ import java.util.stream.Stream;
 public final class Descendants {
   private static final boolean LISTED = Files.exists(Path.of("/proc/thread-self/children"));
 
+  private static volatile ProcessTable table = ProcessTable.EMPTY;
+
   private Descendants() {}
+
+  /** For one that asks often, and about several parents. It may go by the moment of this call. */
+  public static Function<ProcessHandle, Stream<ProcessHandle>> now() {
+    if (LISTED) {
+      return Descendants::of;
+    }
+    ProcessTable latest = table.refreshed();
+    table = latest;
+    return latest::below;
+  }
 
   /** Parents come before their children. It is exact only if none of them is running. */
   public static Stream<ProcessHandle> of(ProcessHandle parent) {

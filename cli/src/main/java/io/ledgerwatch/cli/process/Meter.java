@@ -17,9 +17,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Measures what the nodes on this machine use. Memory and file handles are read on Linux only. */
 public final class Meter {
@@ -66,7 +68,12 @@ public final class Meter {
 
   public Resources sample(Collection<NodeProcess> nodes) {
     stopped.clear();
-    nodes.forEach(node -> measure(node, readings.computeIfAbsent(node, key -> new Reading())));
+    boolean members = nodes.stream().anyMatch(one -> one.node().role() == Node.Role.MEMBER);
+    Function<ProcessHandle, Stream<ProcessHandle>> below =
+        members ? Descendants.now() : Descendants::of;
+    for (NodeProcess node : nodes) {
+      measure(node, node.family(below), readings.computeIfAbsent(node, key -> new Reading()));
+    }
     return new Resources(
         cpuMillis(true),
         cpuMillis(false),
@@ -95,8 +102,7 @@ public final class Meter {
     return new ArrayList<>(sums.values());
   }
 
-  private void measure(NodeProcess node, Reading reading) {
-    List<ProcessHandle> family = node.family();
+  private void measure(NodeProcess node, List<ProcessHandle> family, Reading reading) {
     long now = System.nanoTime();
     if (now - reading.diskDueAt >= 0) {
       reading.diskBytes = size(node.dataDir().toFile());

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -265,12 +266,16 @@ public final class NodeProcess {
   }
 
   /** A store's member may be many processes, as PostgreSQL is. Our own nodes are one each. */
-  synchronized List<ProcessHandle> family() {
+  List<ProcessHandle> family() {
+    return family(Descendants::of);
+  }
+
+  synchronized List<ProcessHandle> family(Function<ProcessHandle, Stream<ProcessHandle>> below) {
     seen.removeIf(process -> !process.isAlive());
     if (handle != null && handle.isAlive() && (warm == null || warm.isBusy())) {
       seen.add(handle);
       if (node.role() == Node.Role.MEMBER) {
-        Descendants.of(handle).forEach(seen::add);
+        below.apply(handle).forEach(seen::add);
       }
     }
     return known();

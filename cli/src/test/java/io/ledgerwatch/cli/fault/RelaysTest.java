@@ -101,6 +101,16 @@ class RelaysTest {
   }
 
   @Test
+  void aLauncherIsNeverCutOff() throws IOException {
+    String nodes = "[{\"name\": \"member-1\", \"side\": \"store\", \"pid\": %d}]";
+    Files.writeString(folder.nodesFile(), nodes.formatted(member.pid()));
+    connect(new NetworkFault(List.of("member-1"), Effect.OUTBOUND, 0));
+    socket.setSoTimeout(20_000);
+    send("hello");
+    assertThat(echoes.readLine()).isEqualTo("hello");
+  }
+
+  @Test
   void aSlowMemberIsLateBothWaysAndInOrder() throws IOException {
     connect(new NetworkFault(List.of("member-1"), Effect.NETWORK, 200));
     long start = System.nanoTime();

@@ -14,8 +14,8 @@ class HeadroomTest {
 
   @Test
   void runsAreAddedUntilTheCoresAreMostlyBusyAndNeverBeyondThat() throws InterruptedException {
-    assertThat(play(1 / 21.0)).as("the most at once").isEqualTo(17);
-    assertThat(headroom.allowed()).isEqualTo(17);
+    assertThat(play(1 / 21.0)).as("the most at once").isEqualTo(18);
+    assertThat(headroom.allowed()).isEqualTo(18);
   }
 
   @Test

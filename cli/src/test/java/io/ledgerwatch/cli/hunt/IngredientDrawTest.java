@@ -15,7 +15,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** The ingredients that a campaign draws, and those that a shrink drops. No server is needed. */
+/** The ingredients that a campaign draws. No server is needed. */
 class IngredientDrawTest {
   private static final PlanFile BASE =
       PlanFile.of(
@@ -67,6 +67,67 @@ class IngredientDrawTest {
   }
 
   @Test
+  void halfOfTheSeedsAreCalmAndSixteenStillHaveEachMoveThatIsTakenInTurn() {
+    PlanFile file = PlanFile.of("plan", "store.kind = 'etcd'").set("ingredients.draw=['holds']");
+    IngredientDraw draw = new IngredientDraw(file);
+
+    assertThat(draw.plan(2).duration()).as("the first").hasSeconds(15);
+    assertThat(draw.plan(4).duration()).hasSeconds(10);
+    assertThat(LongStream.range(21, 37).filter(seed -> !draw.isCalm(seed)).map(seed -> seed % 8))
+        .containsExactlyInAnyOrder(0L, 1L, 2L, 3L, 4L, 5L, 6L, 7L);
+    for (String key : List.of("duration=15s", "ingredients.draw=[]")) {
+      assertThat(LongStream.range(1, 9)).noneMatch(new IngredientDraw(file.set(key))::isCalm);
+    }
+  }
+
+  @Test
+  void aReasonThatLeavesManyOutGivesOnlyTheirNumber() {
+    PlanFile own = PlanFile.of("plan", "store = {kind = 'postgresql', endpoints = ['db:5432']}");
+
+    assertThat(new IngredientDraw(own).leftOut())
+        .singleElement()
+        .asString()
+        .matches("[0-9]+ ingredients: on your own cluster.*");
+  }
+
+  @Test
+  void oneFailureThatNamesItsSpellingKeepsThatOutAndNoOther() {
+    IngredientDraw draw =
+        new IngredientDraw(
+            PlanFile.of("plan", "store.kind = 'etcd'")
+                .set("ingredients.draw=['put', 'nested', 'with-a-note']"));
+    List<String> all = List.of("put", "nested", "with-a-note");
+    draw.learn(result(1, all, "missing-leg, written as nested"));
+
+    List<String> drawn =
+        LongStream.range(2, 102).mapToObj(draw::plan).flatMap(one -> names(one).stream()).toList();
+
+    assertThat(drawn).filteredOn("nested"::equals).hasSizeLessThan(10);
+    assertThat(drawn).filteredOn("put"::equals).hasSizeGreaterThan(30);
+  }
+
+  @Test
+  void aTableIsKeptOutOnlyOnceItsRuleHasFailedOften() {
+    IngredientDraw draw =
+        new IngredientDraw(
+            PlanFile.of("plan", "store.kind = 'postgresql'")
+                .set("ingredients.draw=['wallets', 'vacuum-wallets']"));
+    String failure = "wrong-statement-each-deposit-has-its-wallet";
+    LongSupplier seedsWithIt =
+        () ->
+            LongStream.range(100, 140)
+                .filter(seed -> names(draw.plan(seed)).contains("wallets"))
+                .count();
+
+    draw.learn(result(1, List.of("wallets", "vacuum-wallets"), failure));
+    draw.learn(result(2, List.of("wallets", "vacuum-wallets"), failure));
+    assertThat(seedsWithIt.getAsLong()).isGreaterThan(25);
+
+    LongStream.range(3, 9).forEach(seed -> draw.learn(result(seed, List.of("wallets"), failure)));
+    assertThat(seedsWithIt.getAsLong()).isLessThan(10);
+  }
+
+  @Test
   void aPlanCanForbidAnIngredientOrACombination() {
     PlanFile file = BASE.set("ingredients.never=['even', 'small + hot']");
 
@@ -96,27 +157,7 @@ class IngredientDrawTest {
   }
 
   @Test
-  void aShrinkDropsEachSettingWithItsKeysAndNeverGrowsTheBank() {
-    Plan plan = BASE.set("ingredients.use=['large', 'hot', 'dear']").plan();
-
-    assertThat(FewerIngredients.of(plan, "missing-leg"))
-        .allSatisfy(
-            one -> {
-              assertThat(one.bank().accounts()).isEqualTo(9000);
-              assertThat(one.bank().skew()).isEqualTo(names(one).contains("hot") ? 1.5 : 0.9);
-            })
-        .extracting(IngredientDrawTest::names)
-        .containsExactly(List.of("large"), List.of("large", "dear"), List.of("large", "hot"));
-    assertThat(Smaller.fewerAccounts(plan))
-        .isNotEmpty()
-        .allSatisfy(
-            one ->
-                assertThat(names(PlanFile.of("smaller", one.toToml()).plan()))
-                    .containsExactly("hot", "dear"));
-  }
-
-  @Test
-  void whatRequiresAnotherIsDrawnOnlyWithItAndIsDroppedWithIt() {
+  void whatRequiresAnotherIsDrawnOnlyWithIt() {
     PlanFile file = BASE.set("ingredients.define.dear.requires=['hot']");
 
     assertThat(plans(file))
@@ -124,10 +165,6 @@ class IngredientDrawTest {
         .filteredOn(names -> names.contains("dear"))
         .isNotEmpty()
         .allMatch(names -> names.contains("hot"));
-    assertThat(
-            FewerIngredients.of(file.set("ingredients.use=['hot', 'dear']").plan(), "missing-leg"))
-        .map(IngredientDrawTest::names)
-        .containsOnly(List.of(), List.of("hot"));
   }
 
   @Test
@@ -176,46 +213,6 @@ class IngredientDrawTest {
     assertThat(risks.remove("culprit")).isGreaterThan(0.5);
     assertThat(risks).containsOnlyKeys("cleared", "bystander", "another");
     assertThat(risks.values()).allMatch(risk -> risk < 0.1);
-  }
-
-  @Test
-  void aShrinkFirstDropsWhatTheFindingDoesNotPointTo() {
-    Plan plan =
-        PlanFile.of("plan", "store.kind = 'postgresql'")
-            .set("ingredients.use=['merge', 'small-cache', 'wallets', 'vacuum-wallets', 'purses']")
-            .plan();
-
-    assertThat(
-            names(FewerIngredients.of(plan, "wrong-statement-each-deposit-has-its-wallet").get(0)))
-        .containsExactly("small-cache", "wallets", "vacuum-wallets");
-    Plan ofTheBank = FewerIngredients.of(plan, "missing-leg-7-primary").get(0);
-    assertThat(names(ofTheBank)).containsExactly("merge", "small-cache");
-    assertThat(ofTheBank.toToml()).doesNotContain("wallet");
-  }
-
-  @Test
-  void aShrinkSpendsNoRunOnAPlanWithoutTheTableWhoseRuleIsBroken() {
-    Plan plan =
-        PlanFile.of("plan", "store.kind = 'postgresql'")
-            .set("ingredients.use=['small-cache', 'wallets', 'vacuum-wallets']")
-            .plan();
-
-    assertThat(FewerIngredients.of(plan, "wrong-statement-each-deposit-has-its-wallet"))
-        .map(IngredientDrawTest::names)
-        .containsExactly(List.of("small-cache", "wallets"), List.of("wallets", "vacuum-wallets"));
-  }
-
-  @Test
-  void aShrinkTriesTheSpellingsAloneBeforeItDropsOneKindAtATime() {
-    Plan plan =
-        PlanFile.of("plan", "store.kind = 'postgresql'")
-            .set(
-                "ingredients.use=['merge', 'small-cache', 'hash-index', 'analyze', 'serializable']")
-            .plan();
-
-    assertThat(FewerIngredients.of(plan, "missing-leg").subList(1, 3))
-        .map(IngredientDrawTest::names)
-        .containsExactly(List.of("merge", "serializable"), List.of("analyze", "serializable"));
   }
 
   private static RunResult result(long seed, List<String> names, @Nullable String failure) {

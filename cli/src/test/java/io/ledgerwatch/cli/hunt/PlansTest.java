@@ -69,6 +69,19 @@ class PlansTest {
     assertThat(PlanFile.read(file).plan()).isEqualTo(night);
   }
 
+  @Test
+  void noSuccessorIsCountedOnJustAfterAFailover() {
+    Plan night =
+        new FaultDraw(PlanFile.quick().set("duration=1h").plan(), Set.of()).plan(1, ELECTS);
+    List<Plan.Fault> faults = night.faults();
+    assertThat(
+            IntStream.range(1, faults.size())
+                .filter(i -> faults.get(i - 1).effect().action() == Action.FAILOVER)
+                .mapToObj(i -> faults.get(i).length()))
+        .isNotEmpty()
+        .allMatch(length -> length.toSeconds() < 10);
+  }
+
   private static Stream<Plan.Fault> held(Plan plan) {
     return plan.faults().stream().filter(fault -> fault.until() == Plan.Until.LEADER_CHANGED);
   }

@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.jna.internal.Cleaner;
 import io.ledgerwatch.cli.node.WarmLoop;
 import io.ledgerwatch.wire.ThreadLoop;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,9 +38,21 @@ class WarmJvmsTest {
         case "timer" -> new ThreadLoop("timer").every(Duration.ofHours(1), () -> {});
         case "socket" -> KEPT.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
         case "dump" -> KEPT.addAll(new ArrayList<>(Integer.MAX_VALUE / 2));
+        case "memory" -> {
+          return freesUnusedMemory() ? status : 9;
+        }
         default -> {}
       }
       return status;
+    }
+
+    /** JNA frees its memory on one thread, which it does not start again after an interrupt. */
+    private static boolean freesUnusedMemory() {
+      AtomicBoolean freed = new AtomicBoolean();
+      Cleaner.getCleaner().register(KEPT, () -> {});
+      Cleaner.getCleaner().register(new Object(), () -> freed.set(true));
+      System.gc();
+      return Shell.await(freed::get, System.nanoTime() + Duration.ofSeconds(20).toNanos());
     }
   }
 
@@ -61,6 +75,11 @@ class WarmJvmsTest {
     long first = run(left, 4, "-Xmx64m");
     assertThat(ProcessHandle.of(first)).isEmpty();
     assertThat(run("nothing", 0, "-Xmx64m")).isNotEqualTo(first);
+  }
+
+  @Test
+  void nativeMemoryIsStillFreedInALaterJob() throws IOException {
+    assertThat(run("memory", 0, "-Xmx64m")).isEqualTo(run("memory", 0, "-Xmx64m"));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.stores;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.ledgerwatch.api.Ingredient.Kind;
 import io.ledgerwatch.api.kit.Release;
@@ -8,8 +9,11 @@ import io.ledgerwatch.cli.plan.IngredientDefinition;
 import io.ledgerwatch.cli.plan.Ingredients;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
@@ -101,12 +105,13 @@ class IngredientsIT {
   }
 
   @Test
-  void aSpellingThatDropsALegFailsTheRun() throws Exception {
+  void aSpellingThatDropsALegFailsTheRunAndIsNamed() throws Exception {
     String careless =
-        "ingredients={use=['careless'], define.careless={kind='spelling', sql=["
+        "ingredients={use=['update', 'careless', 'upsert', 'savepoints', 'returning'], define.careless={kind='spelling', sql=["
             + "'UPDATE {account} SET balance = balance + {change} WHERE id = {id} AND {change} < 0']}}";
     try (Run run = Run.openEnded(dir, "postgresql.toml", careless)) {
       assertThat(run.expectViolation().get("kind").asString()).isEqualTo("missing-leg");
+      assertThat(dir.resolve("run/report.html")).content().contains("was written as careless");
     }
   }
 
@@ -140,6 +145,40 @@ class IngredientsIT {
       assertThat(uses.at("/1/error").asString()).contains("division by zero");
       assertThat(uses.at("/2/worked").asLong()).isPositive();
       assertThat(dir.resolve("run/report.html")).content().contains("broken failed every time");
+    }
+  }
+
+  /** Here the store is well only once the job's counter has stood still for a second. */
+  @Test
+  void jobsRestWhileTheStoreIsSlowToRecover() throws Exception {
+    Path unwell = dir.resolve("unwell");
+    String busy =
+        """
+        ingredients={use=['busy'], define.busy={kind='upkeep', rest='10ms', \
+        prepare=['CREATE SEQUENCE {schema}.turns'], sql=["SELECT nextval('{schema}.turns')"]}}""";
+    try (Run run =
+        Run.openEnded(
+            dir,
+            "postgresql.toml",
+            busy,
+            "store.commands.ready='test ! -e " + unwell + "'",
+            "faults=[{after='ready', at='2s', action='pause', target='member-3', for='100ms'}]")) {
+      run.awaitLoad();
+      Files.createFile(unwell);
+      String url = "postgresql://admin:%s@%s/postgres".formatted(run.password(), run.address(1));
+      String query = "SELECT last_value FROM ledgerwatch.turns";
+      Callable<Long> turns =
+          () ->
+              Long.valueOf(Program.start(dir, "psql", "-XAtq", url, "-c", query).expect(0).strip());
+      AtomicLong last = new AtomicLong();
+      await()
+          .atMost(Duration.ofSeconds(25))
+          .pollInterval(Duration.ofSeconds(1))
+          .until(turns, now -> last.getAndSet(now) == now && now > 1);
+      Files.delete(unwell);
+
+      await().atMost(Duration.ofMinutes(1)).until(turns, now -> now > last.get());
+      run.finishAfter(100).expectPass();
     }
   }
 

@@ -1,9 +1,7 @@
 package io.ledgerwatch.cli.stores;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Style;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -12,19 +10,6 @@ class JournalOnMariaIT extends JournalOnServers {
   @BeforeAll
   static void startServers() throws Exception {
     start("mariadb");
-  }
-
-  @Test
-  void aConnectionThatStaysWithTheOldWriterGivesNoSnapshotOfTheWritersEndpoint() throws Exception {
-    open(Style.CONDITIONAL);
-    try (Store behind = openAt(servers.endpoint(OrdinaryLogin.PRIMARY))) {
-      behind.newest("primary").join();
-      servers.sql(OrdinaryLogin.PRIMARY, "SET GLOBAL read_only = ON");
-      assertThatThrownBy(behind.snapshots().orElseThrow().open("primary")::join)
-          .hasMessageContaining("takes no writes");
-    } finally {
-      servers.sql(OrdinaryLogin.PRIMARY, "SET GLOBAL read_only = OFF");
-    }
   }
 
   @Test

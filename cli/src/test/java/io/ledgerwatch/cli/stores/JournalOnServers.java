@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Pins;
@@ -131,18 +132,30 @@ abstract class JournalOnServers {
   }
 
   @Test
-  void aWritersEndpointThatStillLeadsToAReaderAnswersNothingUntilItLeadsToTheWriter()
-      throws Exception {
+  void aSnapshotThatStraysToAnotherServerNeverLiesBetweenTwoEqualStates() throws Exception {
     open(Style.CONDITIONAL);
-    try (Link name = new Link(servers.endpoint(REPLICA));
-        Store behind = openAt(name.endpoint())) {
-      assertThatThrownBy(behind.state("primary")::join).hasMessageContaining("takes no writes");
-      assertThatThrownBy(behind.snapshots().orElseThrow().open("primary")::join)
-          .hasMessageContaining("takes no writes");
-
-      name.leadTo(servers.endpoint(PRIMARY));
-      try (Snapshots.Snapshot snapshot = behind.snapshots().orElseThrow().open("primary").join()) {
-        assertThat(accounts(snapshot)).containsExactly("0:100", "1:100", "2:100");
+    awaitOnReplica("SELECT 1 FROM ledgerwatch.account");
+    try (Link name = new Link(servers.endpoint(PRIMARY));
+        Store alone = openAt(name.endpoint());
+        Store beside = openAt(name.endpoint(), servers.endpoint(REPLICA))) {
+      for (Store behind : List.of(beside, alone)) {
+        CopyState before = behind.state("primary").join();
+        Snapshots snapshots = behind.snapshots().orElseThrow();
+        try (Snapshots.Snapshot unused = snapshots.open("primary").join()) {
+          name.leadTo(servers.endpoint(REPLICA));
+          try (Snapshots.Snapshot stray = snapshots.open("primary").join()) {
+            assertThat(stray.isPrefix()).as("it is the replica's").isTrue();
+            name.leadTo(servers.endpoint(PRIMARY));
+            CopyState after = behind.state("primary").join();
+            assertThat(after.life()).isNotEqualTo(before.life());
+            assertThat(after.tail()).isNotEqualTo(before.tail());
+            assertThat(after.mayGoBack()).isTrue();
+          }
+        }
+        await("the writer to be held to its past again")
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> behind.state("primary").join().equals(before));
+        assertThat(before.mayGoBack()).isFalse();
       }
     }
   }
@@ -283,9 +296,10 @@ abstract class JournalOnServers {
     store.fill(new KeyRange(0, 3), "100".getBytes(UTF_8)).join();
   }
 
-  /** The same store, for a plan with this one endpoint. */
-  static Store openAt(String endpoint) {
-    return servers.adapter.open(servers.settings(Style.CONDITIONAL, dialect).at(List.of(endpoint)));
+  /** The same store, for a plan with these endpoints. */
+  private static Store openAt(String... endpoints) {
+    return servers.adapter.open(
+        servers.settings(Style.CONDITIONAL, dialect).at(List.of(endpoints)));
   }
 
   private String dialectWith(String lines) throws IOException {

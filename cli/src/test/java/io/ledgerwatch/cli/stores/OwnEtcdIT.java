@@ -5,6 +5,7 @@ import static io.ledgerwatch.cli.Program.awaitLoad;
 import static io.ledgerwatch.cli.Program.processesOf;
 import static io.ledgerwatch.cli.Program.run;
 import static io.ledgerwatch.cli.Program.start;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -147,6 +148,25 @@ class OwnEtcdIT {
     assertThat(ended.status()).as(ended.output()).isEqualTo(3);
     assertThat(ended.output()).contains("store.commands.pause ended with status 255");
     assertThat(etcd.ask("endpoint health")).contains("is healthy");
+  }
+
+  /** The adapter promises that, so a torn commit is named even on a member that is gone. */
+  @Test
+  void theHistoryListsAPutThatChangesNothing() throws Exception {
+    try (var run =
+        start(
+            dir,
+            "run plan.toml --out run --set duration=1m --set bank={accounts=2000,total=200000} --set load.rate=5")) {
+      awaitLoad(dir.resolve("run"));
+      JsonNode put =
+          Json.MAPPER.readTree(
+              etcd.ask("put ledgerwatch/account/0000001999 100 --prev-kv --write-out=json"));
+      assertThat(put.at("/prev_kv/value").binaryValue()).asString(UTF_8).isEqualTo("100");
+      assertThat(run.status()).isEqualTo(1);
+      JsonNode report = Json.MAPPER.readTree(dir.resolve("run/report.json"));
+      assertThat(report.at("/violations/0/first_bad_commit").asString())
+          .isEqualTo(put.at("/header/revision").asString());
+    }
   }
 
   @Test

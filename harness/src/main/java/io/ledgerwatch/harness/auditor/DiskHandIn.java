@@ -101,13 +101,13 @@ public final class DiskHandIn {
   private void testify(String node) {
 
     List<Testimony> first = disks.apply(node);
-    Set<Long> streams = first.stream().map(Testimony::stream).collect(Collectors.toSet());
+    Set<Long> stints = first.stream().map(Testimony::stint).collect(Collectors.toSet());
     observer.learn(Witnesses.told(List.of(), first.stream().flatMap(Testimony::mark).toList()));
-    handIn(node, first.stream().map(one -> new Testimony(one.stream(), one.told(), 0)))
+    handIn(node, first.stream().map(one -> new Testimony(one.stint(), one.told(), 0)))
         .thenCompose(
             closed ->
                 handIn(
-                    node, disks.apply(node).stream().filter(one -> streams.contains(one.stream()))))
+                    node, disks.apply(node).stream().filter(one -> stints.contains(one.stint()))))
         .thenRun(() -> observer.learn(closing ? Witnesses.testified(node) : Facts.NONE));
   }
 

@@ -10,6 +10,7 @@ import io.ledgerwatch.wire.Method;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param falters whether it is so far from the store that it reaches it only now and then
  * @param facts the leader's, less the large parts that this auditor has
  * @param cargo which facts the answer is to have. With {@link Cargo#NONE} the update has none
- * @param digest of all the leader's facts
+ * @param digest of the leader's facts, with what this auditor has {@link Reply#given} it
  * @param marks the heartbeats that are not verified yet, where a successor will cut its windows
  * @param patienceNanos how much longer than usual the next may take, since the leader runs late
  */
@@ -70,6 +71,7 @@ record LeaderUpdate(
    * An auditor's answer.
    *
    * @param facts its own, less the large parts that the leader has
+   * @param given the hashes of what can wait, if the leader now has all of that from this node
    * @param lastView null until the run has ended
    * @param savedWindow the progress on its disk
    * @param workers the worker nodes that have checked in with it since the last update
@@ -80,6 +82,7 @@ record LeaderUpdate(
   record Reply(
       Facts facts,
       Facts.Digest digest,
+      @Nullable Set<Long> given,
       @Nullable LeaderView lastView,
       long savedWindow,
       Map<String, Load.Status> workers,
@@ -91,6 +94,7 @@ record LeaderUpdate(
       return new Reply(
           facts.without(told),
           digest,
+          given,
           lastView,
           savedWindow,
           workers,

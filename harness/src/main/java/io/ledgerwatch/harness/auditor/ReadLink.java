@@ -158,7 +158,9 @@ final class ReadLink implements Readers.Listener {
   SuspicionBook.Moment moment() {
     Progress progress = keeper.facts().progress();
     return new SuspicionBook.Moment(
-        progress == null ? 0 : progress.position(), keeper.facts().part(Tails.NONE).tokens());
+        progress == null ? 0 : progress.position(),
+        progress == null ? 0 : progress.window(),
+        keeper.facts().part(Tails.NONE).tokens());
   }
 
   /** The run's own time, which no fault of a wall clock moves; the epoch until it is known. */
@@ -216,7 +218,13 @@ final class ReadLink implements Readers.Listener {
 
   @Override
   public void listed(List<FirstLists.Listing> stretches) {
-    loop.execute(() -> keeper.learn(Facts.of(new FirstLists(verifiedWindow, stretches))));
+    loop.execute(
+        () -> {
+          // After a failed check nothing is verified, so they would only pile up.
+          if (keeper.facts().suspicion() == null && keeper.facts().filings().isEmpty()) {
+            keeper.learn(Facts.of(new FirstLists(verifiedWindow, stretches)));
+          }
+        });
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Tally;
+import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
@@ -17,6 +18,7 @@ import io.ledgerwatch.audit.copy.Copies;
 import io.ledgerwatch.harness.Cells;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.Patience;
+import io.ledgerwatch.harness.log.format.Codec;
 import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Loop;
@@ -27,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -39,6 +42,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * The auditors that are up, as the leader's one way to read the store. Used on its loop, where the
@@ -193,6 +197,7 @@ public final class Auditors {
                 0,
                 null,
                 null,
+                false,
                 false))
         .thenApply(answer -> CaptureCalls.pieceTally(answer.body()));
   }
@@ -271,6 +276,19 @@ public final class Auditors {
         .thenApply(tallies -> tallies.stream().reduce(PieceTally.ZERO, PieceTally::plus));
   }
 
+  /** Whether each of these pieces was tallied by an auditor that is still up. */
+  public boolean holds(List<Piece> pieces) {
+    return pieces.stream()
+        .map(holders::get)
+        .allMatch(node -> node != null && dispatcher.isUp(node));
+  }
+
+  /** How much of the time since then a copy's snapshots were read, and not waited for. */
+  public long scanningNanos(String copy, long since) {
+    long now = loop.nanoTime();
+    return Math.min(now - since, now - excusedAt(copy, true));
+  }
+
   /** Whom to ask for the receipts that some streams have in some pieces. */
   public List<ReceiptSource> sources(List<Piece> pieces, Collection<Long> streams) {
     Map<String, List<Piece>> byNode = new TreeMap<>();
@@ -345,9 +363,67 @@ public final class Auditors {
             });
   }
 
+  /**
+   * The reads whose balance no change in some pieces of history met or left. A piece that cannot be
+   * read has no change.
+   */
+  public CompletableFuture<List<Row>> notIn(List<Piece> pieces, List<Row> reads) {
+    Longs accounts = new Longs(reads.size());
+    Longs balances = new Longs(reads.size());
+    for (Row read : reads) {
+      accounts.add(read.key());
+      balances.add(Long.parseLong(String.valueOf(read.got())));
+    }
+    return each(
+            pieces,
+            KeyRange.table(Keys.ACCOUNTS),
+            piece -> {
+              Out question = CaptureCalls.encode(piece);
+              Columns.write(question, accounts);
+              Columns.write(question, balances);
+              return send(CaptureCalls.HELD, alone(piece), question)
+                  .thenApply(answer -> BitSet.valueOf(answer.body().bytes()))
+                  .exceptionally(unread -> new BitSet());
+            })
+        .thenApply(found -> found.stream().reduce(new BitSet(), SoughtBalances::either))
+        .thenApply(
+            found ->
+                IntStream.range(0, reads.size())
+                    .filter(i -> !found.get(i))
+                    .mapToObj(reads::get)
+                    .toList());
+  }
+
   /** A new answer of the store, which replaces no capture. */
   public CompletableFuture<Capture> read(Piece whole) {
     return rows(layout.split(whole), whole.range(), true, Versions.ALL);
+  }
+
+  /**
+   * The same for a snapshot of slots, as {@link Capture#reached} gives it. That is a few bytes for
+   * each slot, and a fleet's leader needs millions to count a loss.
+   */
+  public CompletableFuture<Map<Long, long[]>> reached(Piece whole) {
+    return each(
+            layout.split(whole),
+            whole.range(),
+            piece ->
+                send(CaptureCalls.REACHED, alone(piece), CaptureCalls.encode(piece))
+                    .thenApply(answer -> Codec.map(answer.body(), Codec::numbers)))
+        .thenApply(
+            pieces -> {
+              Map<Long, long[]> rings = new HashMap<>();
+              pieces.forEach(
+                  some ->
+                      some.forEach((stream, ring) -> rings.merge(stream, ring, Auditors::join)));
+              return rings;
+            });
+  }
+
+  /** Two pieces may share a ring. Each has 0 for the other's slots. */
+  private static long[] join(long[] ring, long[] rest) {
+    Arrays.setAll(ring, slot -> ring[slot] + rest[slot]);
+    return ring;
   }
 
   private CompletableFuture<Capture> rows(
@@ -454,7 +530,12 @@ public final class Auditors {
         (int) (Hash.mix(0, piece.through()) >>> 34),
         holders.get(piece),
         feed,
-        spread);
+        spread,
+        piece.snapshot() && isOpening());
+  }
+
+  private boolean isOpening() {
+    return verified.isEmpty();
   }
 
   private SpreadScans.Terms terms(String copy) {

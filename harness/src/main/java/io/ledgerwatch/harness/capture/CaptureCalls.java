@@ -50,6 +50,12 @@ public final class CaptureCalls {
   /** A piece, a range and the starts of its parts; answered with a tally of each part. */
   static final Method PARTS = new Method("audit.parts");
 
+  /**
+   * A piece of history, accounts, and a balance for each; answered with the places of those that a
+   * change met or left.
+   */
+  static final Method HELD = new Method("audit.held");
+
   /** Pieces of history and how to cut their versions; answered with a tally of each slice. */
   static final Method SLICES = new Method("audit.slices");
 
@@ -58,6 +64,9 @@ public final class CaptureCalls {
    * rows.
    */
   static final Method ROWS = new Method("audit.rows");
+
+  /** A piece of a snapshot of slots; answered with what each has reached, by stream. */
+  static final Method REACHED = new Method("audit.reached");
 
   /** A piece of history; answered with its first changes, and the version that they reach. */
   static final Method LEND = new Method("audit.lend");

@@ -28,6 +28,7 @@ import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.capture.EqualAnswers.Tallied;
 import io.ledgerwatch.harness.capture.HistoryInHand.Hold;
+import io.ledgerwatch.harness.log.format.Codec;
 import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Network;
@@ -53,6 +54,7 @@ import java.util.stream.IntStream;
  * Thread-safe.
  */
 public final class CaptureServer {
+  private static final long SMALL_ANSWER_BYTES = 256 << 10;
 
   /** A scan of fewer keys than this takes no memory to speak of. */
   private static final long FEW_KEYS = 50_000;
@@ -147,6 +149,23 @@ public final class CaptureServer {
           Versions versions = CaptureCalls.versions(in);
           hearTerms(piece, in);
           return inHand.question(hold -> rows(piece, range, again, versions, hold));
+        });
+    serve(
+        network,
+        CaptureCalls.HELD,
+        in -> {
+          Piece piece = CaptureCalls.piece(in);
+          SoughtBalances sought = new SoughtBalances(Columns.longs(in), Columns.longs(in));
+          hearTerms(piece, in);
+          return held(piece, sought);
+        });
+    serve(
+        network,
+        CaptureCalls.REACHED,
+        in -> {
+          Piece piece = CaptureCalls.piece(in);
+          hearTerms(piece, in);
+          return inHand.question(hold -> reached(piece, hold));
         });
     serve(
         network,
@@ -309,6 +328,15 @@ public final class CaptureServer {
         .toList();
   }
 
+  private CompletableFuture<Out> held(Piece piece, SoughtBalances sought) {
+    KeyRange range = bank.keys();
+    return inHand
+        .audit(
+            hold -> captured(piece, range, hold).thenApplyAsync(sought::foundIn, tallying),
+            () -> sumOfPages(List.of(piece), range, sought::foundIn, SoughtBalances::either))
+        .thenApply(found -> new Out().bytes(found.toByteArray()));
+  }
+
   private CompletableFuture<Out> slices(List<Piece> pieces, Versions versions) {
     Function<Capture, List<PieceTally>> work = capture -> Tallier.slices(bank, capture, versions);
     return inHand
@@ -330,7 +358,27 @@ public final class CaptureServer {
       Piece piece, KeyRange range, boolean again, Versions versions, Hold hold) {
     hold.keepOnly(versions);
     return (again ? read(piece, range, hold) : captured(piece, range, hold))
-        .thenApplyAsync(capture -> CaptureCalls.encode(capture, range, versions), tallying);
+        .thenCompose(
+            capture -> answer(capture, () -> CaptureCalls.encode(capture, range, versions)));
+  }
+
+  private CompletableFuture<Out> reached(Piece piece, Hold hold) {
+    return read(piece, piece.range(), hold)
+        .thenCompose(
+            capture ->
+                answer(
+                    capture,
+                    () ->
+                        Codec.write(
+                            new Out(),
+                            capture.within(piece.range()).reached(slots),
+                            Codec::writeNumbers)));
+  }
+
+  /** A search asks for a few rows many times in a row, and must not wait behind a backlog. */
+  private CompletableFuture<Out> answer(Capture capture, Supplier<Out> words) {
+    return CompletableFuture.supplyAsync(
+        words, capture.bytes() < SMALL_ANSWER_BYTES ? Runnable::run : tallying);
   }
 
   /** The first answer if this node has it, and otherwise a new one for the range. */

@@ -31,6 +31,7 @@ final class Dispatcher {
   private static final int MAX_FAILURES = 12;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final long SLOW_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long LONG_NANOS = Duration.ofSeconds(30).toNanos();
 
   /**
    * One call.
@@ -42,6 +43,8 @@ final class Dispatcher {
    * @param holder the node to ask first, if it is up
    * @param feed the history that it needs, if only that history's owner may read it
    * @param spread whether it goes to the reader that has the fewest such calls
+   * @param mayTakeLong whether it is a scan of unknown length. A repeat on another auditor would
+   *     have the copy do all of it twice, and one on the same auditor costs nothing
    */
   record Call(
       Method method,
@@ -52,7 +55,8 @@ final class Dispatcher {
       int spin,
       @Nullable String holder,
       @Nullable String feed,
-      boolean spread) {}
+      boolean spread,
+      boolean mayTakeLong) {}
 
   record Answer(String node, In body) {}
 
@@ -80,6 +84,10 @@ final class Dispatcher {
     return readers;
   }
 
+  boolean isUp(String node) {
+    return up.contains(node);
+  }
+
   /** Says who should read and who is up, and hands out again what is slow or orphaned. */
   void review(List<String> nowReading, Set<String> nowUp) {
     reading = readers.equals(nowReading) ? reading : Set.copyOf(nowReading);
@@ -104,7 +112,7 @@ final class Dispatcher {
   }
 
   CompletableFuture<Answer> send(Call call) {
-    Job job = new Job(call);
+    Job job = new Job(call, loop.nanoTime());
     running.add(job);
     issue(job);
     return job.result;
@@ -112,7 +120,7 @@ final class Dispatcher {
 
   /** The node that a call would go to now, if any is up. */
   @Nullable String first(Call call) {
-    return choose(new Job(call));
+    return choose(new Job(call, loop.nanoTime()));
   }
 
   private void issue(Job job) {
@@ -154,6 +162,9 @@ final class Dispatcher {
     if (readers.isEmpty()) {
       return null;
     }
+    if (same != null && job.call.mayTakeLong && loop.nanoTime() - job.begunAt < LONG_NANOS) {
+      return same;
+    }
     Stream<String> holder = Stream.ofNullable(job.call.holder).filter(up::contains);
     String feed = job.call.feed;
     if (feed != null) {
@@ -184,13 +195,15 @@ final class Dispatcher {
 
   private static final class Job {
     final Call call;
+    final long begunAt;
     final CompletableFuture<Answer> result = new CompletableFuture<>();
     final List<String> holders = new ArrayList<>();
     @Nullable String failedOn;
     long issuedAt;
     int failures;
 
-    Job(Call call) {
+    Job(Call call, long begunAt) {
+      this.begunAt = begunAt;
       this.call = call;
     }
   }

@@ -145,7 +145,15 @@ public final class Audit {
       copies.put(
           copy,
           new CopyAudit(
-              scope, windows, checks, copy, oldReads, reader, this::advance, this::addSnapshot));
+              scope,
+              windows,
+              checks,
+              pieces,
+              copy,
+              oldReads,
+              reader,
+              this::advance,
+              this::addSnapshot));
     }
 
     queries =

@@ -106,6 +106,18 @@ public final class AuditStatus {
     return String.join("; ", waits);
   }
 
+  /** How far each stage has got, for a node's log. */
+  public String inHeartbeats() {
+    return "Heartbeat %d is marked, %d read on every copy, %d checked, %d joined, %d cleared and %d verified"
+        .formatted(
+            windows.last().ordinal(),
+            slowest(CopyAudit::historyThrough),
+            slowest(CopyAudit::checkedThrough),
+            ledger.joined(),
+            ledger.cleared(),
+            windows.verified().ordinal());
+  }
+
   /** What the next step of progress is waiting for. */
   public String waitingFor() {
     return waitingFor(

@@ -138,6 +138,11 @@ final class Bookkeeping {
     look();
   }
 
+  /** Once the store has lost commits, a write that is gone would show nothing new. */
+  boolean isSeeking() {
+    return keeper.facts().loss().isEmpty();
+  }
+
   /** The last window that no write is still sought for. */
   long clearedThrough() {
     return writes.values().stream()
@@ -160,7 +165,7 @@ final class Bookkeeping {
             .filter(one -> !one.getValue().found && one.getValue().sent < last.sent)
             .limit(MAX_KEYS)
             .toList();
-    if (looking || due.isEmpty() || keeper.facts().loss().isPresent()) {
+    if (looking || due.isEmpty() || !isSeeking()) {
       return;
     }
     looking = true;

@@ -10,6 +10,7 @@ import io.ledgerwatch.harness.deputy.DeputyCalls;
 import io.ledgerwatch.harness.deputy.DeputyCalls.Order;
 import io.ledgerwatch.harness.deputy.DeputyCalls.Report;
 import io.ledgerwatch.harness.deputy.DeputyCalls.Stretch;
+import io.ledgerwatch.harness.deputy.PackedPlaces;
 import io.ledgerwatch.wire.CallException;
 import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Out;
@@ -78,6 +79,12 @@ final class CellAudit {
       this.deputy = deputy;
     }
 
+    /** The last poll that the leader had heard of when it sent a window's heartbeat, or 0. */
+    int pollBefore(Window end) {
+      Map.Entry<Integer, Integer> heard = pollsHeard.lowerEntry(end.sent);
+      return heard == null ? 0 : heard.getValue();
+    }
+
     /** How many heartbeats had been sent by a time when the leader had heard of this poll. */
     int sentWhenHeard(int poll) {
       return pollsHeard.entrySet().stream()
@@ -100,6 +107,9 @@ final class CellAudit {
   private final Map<Long, Long> decided;
   private final Map<Long, List<Join.Shown>> suspects = new HashMap<>();
   private final Map<TransferId, Long> settledAt = new HashMap<>();
+
+  /** More of those, which are unpacked when they are first needed. */
+  private final List<PackedPlaces> packed = new ArrayList<>();
 
   /** By window, how many intents each stream had at some time after its heartbeat. */
   private final NavigableMap<Long, Map<Long, Long>> ends = new TreeMap<>();
@@ -168,6 +178,8 @@ final class CellAudit {
   }
 
   Map<TransferId, Long> settledAt() {
+    packed.forEach(some -> some.addTo(settledAt));
+    packed.clear();
     return settledAt;
   }
 
@@ -240,6 +252,7 @@ final class CellAudit {
             mayClear,
             stretches,
             fences.foundFences(),
+            fences.isSeeking() ? current.pollBefore(windows.last()) : 0,
             joined(),
             current.settled);
     current.scope.when(
@@ -332,8 +345,6 @@ final class CellAudit {
     TalliedRead reading = copy == null ? TalliedRead.GAP : end.history(copy);
     Map<Long, Long> tallied = new HashMap<>(reading.total().streams());
     tallied.keySet().removeIf(stream -> !holds(stream));
-    // Only what the deputy was known to know before the heartbeat was sent is due by it.
-    Map.Entry<Integer, Integer> due = current.pollsHeard.lowerEntry(end.sent);
     Layout layout = auditors.layout();
     return new Stretch(
         after,
@@ -341,7 +352,8 @@ final class CellAudit {
         copy,
         auditors.sources(reading.pieces(), tallied.keySet()),
         tallied.values().stream().mapToLong(count -> count).sum(),
-        due == null ? 0 : due.getValue(),
+        // Only what the deputy was known to know before the heartbeat was sent is due by it.
+        current.pollBefore(end),
         copy != null && layout.isNumbered(copy) && layout.repliesHavePositions(),
         end.snapshot || end.spare || end.checkpoint);
   }
@@ -368,8 +380,10 @@ final class CellAudit {
       suspected.accept(report.suspects().keySet());
     }
     saved.putAll(report.saved());
-    report.settled().forEach(one -> settledAt.put(one.id(), one.position()));
-    current.settled = Math.max(current.settled, order.settled() + report.settled().size());
+    if (order.settled() + report.settled().count() > current.settled) {
+      packed.add(report.settled());
+      current.settled = order.settled() + report.settled().count();
+    }
     fences.seekFences(report.fences().byStream(), current.sentWhenHeard(report.fences().poll()));
     DeputyCalls.WholePoll whole = report.whole();
     if (whole != null) {

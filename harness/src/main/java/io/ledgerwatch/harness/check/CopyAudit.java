@@ -41,8 +41,9 @@ final class CopyAudit {
   /** The reading of a window's snapshot. */
   private static final class Scan {
     final Window window;
-    final long startedAt;
-    final boolean overlaps;
+    long startedAt;
+    boolean overlaps;
+    @Nullable SlicedScan slices;
     @Nullable TalliedRead accounts;
 
     Scan(Window window, long startedAt, boolean overlaps) {
@@ -50,11 +51,22 @@ final class CopyAudit {
       this.window = window;
       this.startedAt = startedAt;
     }
+
+    boolean isSliced() {
+      return slices != null && !slices.hasStalled();
+    }
+
+    /** The time that was lost on slices says nothing of how long a reading takes. */
+    void startOver(long now) {
+      startedAt = now;
+      overlaps = true;
+    }
   }
 
   private final Loop loop;
   private final Windows windows;
   private final Checks checks;
+  private final PieceAudit pieces;
   private final String copy;
   private final boolean oldReads;
   private final CopyReader reader;
@@ -67,6 +79,7 @@ final class CopyAudit {
 
   private final Deque<Window> unsnapped = new ArrayDeque<>();
   private final ScanOverlap overlap;
+  private final ScanSlicing slicing;
 
   /** The last heartbeat found on the copy, and its position. */
   private long found;
@@ -87,6 +100,7 @@ final class CopyAudit {
       Loop loop,
       Windows windows,
       Checks checks,
+      PieceAudit pieces,
       String copy,
       boolean oldReads,
       CopyReader reader,
@@ -95,12 +109,14 @@ final class CopyAudit {
     this.loop = loop;
     this.windows = windows;
     this.checks = checks;
+    this.pieces = pieces;
     this.copy = copy;
     this.oldReads = oldReads;
     this.reader = reader;
     this.moved = moved;
     this.snapshotAdded = snapshotAdded;
     overlap = new ScanOverlap(loop.nanoTime());
+    slicing = new ScanSlicing(reader.knownScanNanos(), loop.nanoTime());
     checked = windows.verified();
     snapped = checked;
     found = checked.ordinal();
@@ -133,9 +149,10 @@ final class CopyAudit {
     long now = loop.nanoTime();
     Scan latest = scans.getLast();
     // A scan that waits for a copy that is away is not slow.
-    long age = Math.min(now - latest.startedAt, now - reader.auditors().excusedAt(copy, true));
+    long age = reader.auditors().scanningNanos(copy, latest.startedAt);
     return latest.accounts == null
         && overlap.isDue(scans.size(), age, common, now)
+        && !latest.isSliced()
         && reader.scansAtOnce();
   }
 
@@ -233,6 +250,11 @@ final class CopyAudit {
         checks.snapshot(copy, scan.window, accounts);
       }
       overlappedNanos = scan.overlaps ? loop.nanoTime() - scan.startedAt : 0;
+    }
+    Scan next = scans.peek();
+    if (next != null && next.slices != null && next.window.ordinal() <= historyThrough()) {
+      next.slices.judge(
+          windows, next.window, moved, wrong -> pieces.fail(copy, next.window, wrong));
     }
   }
 
@@ -332,19 +354,37 @@ final class CopyAudit {
             : done;
     Piece accounts = Piece.snapshot(copy, KeyRange.table(Keys.ACCOUNTS), window.own(copy));
     List<TalliedRead> first = new ArrayList<>();
-    reader.scan(
-        accounts,
-        scan.overlaps,
-        first::add,
+    Consumer<TalliedRead> ended =
         reading -> {
-          overlap.ended(loop.nanoTime() - scan.startedAt, loop.nanoTime());
-          if (reading.isGap() && reader.auditors().layout().split(accounts).size() > 1) {
+          long now = loop.nanoTime();
+          overlap.ended(now - scan.startedAt, now);
+          slicing.ended(scan.slices, reader.auditors().scanningNanos(copy, scan.startedAt), now);
+          boolean inParts =
+              scan.slices != null || reader.auditors().layout().split(accounts).size() > 1;
+          if (reading.isGap() && inParts) {
             PartSnapshot.gather(
                 reader, accounts, part -> accountsRead.accept(judged(window, first, part)));
           } else {
             accountsRead.accept(reading);
           }
-        });
+        };
+    scan.slices =
+        slicing.isDue(loop.nanoTime())
+            ? reader.slice(accounts, slicing.patience()).orElse(null)
+            : null;
+    if (scan.slices == null) {
+      reader.scan(accounts, scan.overlaps, first::add, ended);
+      return;
+    }
+    slicing.began();
+    Consumer<TalliedRead> next = first::add;
+    reader.scan(
+        accounts,
+        scan.overlaps,
+        scan.slices,
+        () -> scan.startOver(loop.nanoTime()),
+        next.andThen(slice -> moved.run()),
+        ended);
   }
 
   private TalliedRead judged(Window window, List<TalliedRead> first, PartSnapshot part) {

@@ -18,6 +18,7 @@ import io.ledgerwatch.harness.capture.PieceSet;
 import io.ledgerwatch.harness.facts.Chain;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.OpeningScans;
 import io.ledgerwatch.harness.facts.Unanswered;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
@@ -103,6 +105,22 @@ public final class CopyReader {
     Piece accounts = Piece.snapshot(copy, KeyRange.table(Keys.ACCOUNTS), 0);
     return auditors.sets(auditors.layout().split(accounts)).size()
         <= auditors.callsAtOnce(accounts, snapshotPieces);
+  }
+
+  /** How long its snapshots take, as far as the opening or an earlier leader has shown. */
+  long knownScanNanos() {
+    long millis = keeper.facts().part(OpeningScans.NONE).millis().getOrDefault(copy, 0L);
+    return Duration.ofMillis(Math.max(millis, keeper.view().gauges().snapshotMillis())).toNanos();
+  }
+
+  /** Empty if some of that snapshot is known to be gone. */
+  Optional<SlicedScan> slice(Piece accounts, Duration patience) {
+    return Optional.of(accounts)
+        .filter(whole -> holes.in(whole).isEmpty())
+        .map(
+            whole ->
+                new SlicedScan(
+                    scope, auditors, whole, auditors.callsAtOnce(whole, snapshotPieces), patience));
   }
 
   /** The last thing that went wrong. */
@@ -192,7 +210,34 @@ public final class CopyReader {
   void scan(
       Piece whole, boolean overlaps, Consumer<TalliedRead> parts, Consumer<TalliedRead> done) {
     openReads++;
-    new Reading(whole, overlaps, parts, done.andThen(reading -> openReads--)).start();
+    new Reading(whole, overlaps, null, parts, done.andThen(reading -> openReads--)).start();
+  }
+
+  /**
+   * The same, slice by slice.
+   *
+   * @param startsOver is run if the first slices stall, and it is read whole after all
+   */
+  void scan(
+      Piece whole,
+      boolean overlaps,
+      SlicedScan slices,
+      Runnable startsOver,
+      Consumer<TalliedRead> parts,
+      Consumer<TalliedRead> done) {
+    openReads++;
+    Reading sliced = new Reading(whole, overlaps, slices, parts, done.andThen(all -> openReads--));
+    sliced.start();
+    sliced.attempt.schedule(
+        slices.patience(),
+        () -> {
+          if (sliced.tallied == 0) {
+            slices.stalled();
+            startsOver.run();
+            // Its calls still take up their turns.
+            sliced.startOver(true);
+          }
+        });
   }
 
   /** One try at some work. Parts that were read around different holes would not add up. */
@@ -200,6 +245,7 @@ public final class CopyReader {
     private final ClosableLoop attempt = new ClosableLoop(scope);
     private final Piece whole;
     private final boolean overlaps;
+    private final @Nullable SlicedScan slices;
     private final Consumer<TalliedRead> parts;
     private final Consumer<TalliedRead> done;
     private final List<Hole> missing;
@@ -210,12 +256,22 @@ public final class CopyReader {
     private int tallied;
 
     Reading(
-        Piece whole, boolean overlaps, Consumer<TalliedRead> parts, Consumer<TalliedRead> done) {
+        Piece whole,
+        boolean overlaps,
+        @Nullable SlicedScan slices,
+        Consumer<TalliedRead> parts,
+        Consumer<TalliedRead> done) {
+      this.slices = slices;
       this.overlaps = overlaps;
       this.whole = whole;
       this.parts = parts;
       this.done = done;
       missing = holes.in(whole);
+      if (slices != null) {
+        pieces = slices.slices();
+        unread = new ArrayDeque<>(slices.calls());
+        return;
+      }
       pieces =
           holes.served(whole).stream()
               .flatMap(part -> auditors.layout().split(part).stream())
@@ -229,9 +285,25 @@ public final class CopyReader {
     void start() {
       attempt.execute(this::finishIfRead);
       int share = whole.snapshot() ? auditors.callsAtOnce(whole, snapshotPieces) : pieces.size();
-      for (int i = 0; i < share; i++) {
+      for (int i = 0; i < (slices == null ? share : slices.callsAtOnce()); i++) {
         readNext();
       }
+    }
+
+    private void watchForAStall(SlicedScan slices) {
+      int before = tallied;
+      attempt.schedule(
+          slices.patience(),
+          () -> {
+            if (tallied == before) {
+              slices.stalled();
+            }
+          });
+    }
+
+    void startOver(boolean outOfTurn) {
+      attempt.close();
+      new Reading(whole, outOfTurn, null, parts, done).start();
     }
 
     private void readNext() {
@@ -249,17 +321,20 @@ public final class CopyReader {
           tally -> {
             TalliedRead call = new TalliedRead(set.pieces(), tally);
             calls.add(call);
-            parts.accept(call);
             total = total.plus(tally);
             tallied += set.pieces().size();
             scanned += whole.snapshot() ? set.pieces().size() : 0;
             readNext();
+            if (slices != null) {
+              slices.take(call);
+              watchForAStall(slices);
+            }
+            parts.accept(call);
             finishIfRead();
           },
           failure -> {
             if (!holes.in(whole).equals(missing)) {
-              attempt.close();
-              new Reading(whole, overlaps, parts, done).start();
+              startOver(overlaps);
             } else if (whole.snapshot() && isCollected(failure)) {
               finish(TalliedRead.GAP);
             } else if (!single && isCollected(failure)) {

@@ -126,6 +126,7 @@ final class DoubtAudit {
   private final Window first;
 
   private final KeptPast inherited;
+  private final BalanceSieve sieve;
 
   DoubtAudit(Loop loop, Auditors auditors, Windows windows, FactKeeper keeper) {
     this.loop = loop;
@@ -134,6 +135,7 @@ final class DoubtAudit {
     this.keeper = keeper;
     first = windows.verified();
     inherited = keeper.facts().part(KeptPast.NONE);
+    sieve = new BalanceSieve(loop, auditors, keeper, this::history);
     marked(first);
   }
 
@@ -193,6 +195,7 @@ final class DoubtAudit {
 
   /** {@code checked} gives the window through which a copy's history has passed every check. */
   void advance(ToLongFunction<String> checked) {
+    sieve.advance(checked);
     List<Suspicion> open = known().open();
     cases.keySet().retainAll(Set.copyOf(open));
     for (Suspicion one : open) {
@@ -212,7 +215,9 @@ final class DoubtAudit {
         asking++;
         ask(one, checked);
       } else if (one.state == State.WRONG && !one.doubt.unprovable() && isDue(one, checked)) {
-        Suspicion proven = one.suspicion.at(new Suspicion.Proven(one.doubt.reads()));
+        ReadDoubt judged =
+            one.isOfAFreshBalance() ? one.doubt.ofRows(List.of(one.doubt.read())) : one.doubt;
+        Suspicion proven = one.suspicion.at(new Suspicion.Proven(judged.reads()));
         keeper.learn(Facts.of(known().with(proven.since(one.doubt.since().floor()))));
       }
     }
@@ -291,7 +296,7 @@ final class DoubtAudit {
           one.state = wrong ? State.WRONG : State.NEW;
           one.askAt = loop.nanoTime() + AGAIN_NANOS * (one.tries / witnesses.size());
           if (shown == Shown.RIGHT) {
-            clear(one);
+            clearItsFirstRow(one);
           }
         });
   }
@@ -434,6 +439,15 @@ final class DoubtAudit {
         .filter(i -> history.versions().get(i) == position)
         .forEach(i -> there.add(history, i));
     return holds(there, read);
+  }
+
+  private void clearItsFirstRow(Case one) {
+    List<WrongReads.Row> rest = one.doubt.reads().rows().stream().skip(1).toList();
+    if (rest.isEmpty() || !one.isOfAFreshBalance()) {
+      clear(one);
+    } else if (known().open().contains(one.suspicion)) {
+      keeper.learn(Facts.of(known().with(one.suspicion.at(one.doubt.ofRows(rest)))));
+    }
   }
 
   private void clear(Case one) {

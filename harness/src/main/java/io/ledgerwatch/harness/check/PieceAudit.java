@@ -54,6 +54,12 @@ final class PieceAudit {
         });
   }
 
+  /** Takes a piece that is known not to follow from its past. */
+  void fail(String copy, Window window, TalliedRead piece) {
+    window.partsOwed++;
+    fail(new Served(copy, window, piece), Check.CONTINUITY);
+  }
+
   private void byItsPast(String copy, Served served, Runnable ifGone) {
     long start = windows.lastSnapshot(served.window, copy).own(copy);
     tally(
@@ -133,10 +139,14 @@ final class PieceAudit {
     if (served.piece.total().rows().equals(right)) {
       done(served);
     } else {
-      keeper.suspect(check, windows.position(served.window));
-      wrong.put(served, new Window.Failure(check, keeper.now()));
+      fail(served, check);
       moved.run();
     }
+  }
+
+  private void fail(Served served, Check check) {
+    keeper.suspect(check, windows.position(served.window));
+    wrong.put(served, new Window.Failure(check, keeper.now()));
   }
 
   /** No copy has those rows for a search, so the log has to name the wrong one. */

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.deputy;
 
+import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.capture.Auditors;
@@ -11,11 +12,13 @@ import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -27,12 +30,15 @@ public final class Deputy {
 
   private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final int JOINS_OF_A_CELL = 2;
+
   private record Post(String leader, int cell) {}
 
   private final RunSpec spec;
   private final Network network;
   private final Loop loop;
   private final LogKeeper log;
+  private final FenceReader fences;
   private final boolean keepsReceipts;
   private final RandomGenerator random;
   private final Map<Post, GroupJoin> joins = new HashMap<>();
@@ -45,6 +51,7 @@ public final class Deputy {
       Network network,
       Loop loop,
       LogKeeper log,
+      Function<long[], CompletableFuture<LatestRows>> readLatest,
       boolean keepsReceipts,
       RandomGenerator random) {
     this.keepsReceipts = keepsReceipts;
@@ -52,6 +59,7 @@ public final class Deputy {
     this.network = network;
     this.loop = loop;
     this.log = log;
+    fences = new FenceReader(loop, readLatest, spec.slots());
     this.random = random;
     serve(
         DeputyCalls.APPOINT,
@@ -98,8 +106,22 @@ public final class Deputy {
             keepsReceipts,
             loop,
             from -> log.outcomes(cell, from),
-            stretch -> ReceiptSource.fetch(network, stretch.sources(), cell, stretch.tallied())));
+            stretch -> ReceiptSource.fetch(network, stretch.sources(), cell, stretch.tallied()),
+            fences::shown));
+    dropTheOldest(cell);
     return CompletableFuture.completedFuture(new Out().fixed(id));
+  }
+
+  /** A join that catches up can take hundreds of megabytes, and leaders may change quickly. */
+  private void dropTheOldest(int cell) {
+    long now = loop.nanoTime();
+    joins.entrySet().stream()
+        .filter(one -> one.getKey().cell == cell)
+        .sorted(Comparator.comparingLong(one -> now - one.getValue().orderedAt()))
+        .skip(JOINS_OF_A_CELL)
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(joins::remove);
   }
 
   private CompletableFuture<Out> obey(String leader, DeputyCalls.Order order) {

@@ -50,6 +50,8 @@ public final class DeputyCalls {
    * @param window the last that a poll which starts now may clear
    * @param stretches the next few, in order. Those of a recent order may be left out
    * @param foundFences by stream, the settlements whose fences have been read back
+   * @param fencesDue the last poll whose fences an acknowledged heartbeat has followed, so that
+   *     they can be looked for; 0 if the leader wants no word of fences
    * @param joined as the leader last heard it
    * @param settled how many of {@link Report#settled} the leader has
    */
@@ -60,6 +62,7 @@ public final class DeputyCalls {
       long window,
       List<Stretch> stretches,
       Map<Long, Set<Long>> foundFences,
+      int fencesDue,
       long joined,
       int settled) {}
 
@@ -82,7 +85,7 @@ public final class DeputyCalls {
    *
    * @param serial higher in each later report
    * @param polls how many of the log's answers it has taken
-   * @param fences the oldest settlements whose fences the leader has yet to find
+   * @param fences the oldest settlements whose fences neither the deputy nor the leader has found
    * @param saved the states at windows beyond the order's {@code joined}
    * @param settled those beyond the order's {@code settled}
    */
@@ -97,6 +100,6 @@ public final class DeputyCalls {
       Map<Long, List<Join.Shown>> suspects,
       Fences fences,
       Map<Long, Join.State> saved,
-      List<Join.Shown> settled,
+      PackedPlaces settled,
       @Nullable Failure failure) {}
 }

@@ -15,6 +15,7 @@ import io.ledgerwatch.harness.deputy.DeputyCalls.WholePoll;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,7 +37,7 @@ final class GroupJoin {
   /** A report waits this long for the work that its order started, and no longer. */
   private static final Duration REPORT_WAIT = Duration.ofMillis(400);
 
-  /** A third of a fast fleet's workers leave tens of thousands, which the leader takes in turns. */
+  /** A third of a fast fleet's workers leave tens of thousands, which are looked for in turns. */
   static final int FENCES_IN_A_REPORT = 4096;
 
   /** The latest try at one stretch's receipts. */
@@ -45,8 +46,21 @@ final class GroupJoin {
   /** Receipts that have come, and wait for those before them. */
   private record Fetched(Stretch stretch, List<Receipts> receipts) {}
 
-  /** The first poll that told of a settlement, and whether the leader has found its fence. */
-  private record Fence(TransferId id, int poll, boolean found) {}
+  /**
+   * How far the search for a fence has got. The leader looks for one that the deputy has missed.
+   */
+  private enum Search {
+    UNREAD,
+    MISSED,
+    FOUND
+  }
+
+  /** The first poll that told of a settlement, and what is known of its fence. */
+  private record Fence(TransferId id, int poll, Search search) {
+    boolean found() {
+      return search == Search.FOUND;
+    }
+  }
 
   final long id;
   private final Join join;
@@ -57,6 +71,7 @@ final class GroupJoin {
   private final Loop loop;
   private final Function<Map<Long, Long>, CompletableFuture<IntentLogReader.Page>> outcomes;
   private final Function<Stretch, CompletableFuture<List<Receipts>>> receipts;
+  private final Function<List<TransferId>, CompletableFuture<BitSet>> shownFences;
   private final NavigableMap<Long, Join.State> saved = new TreeMap<>();
 
   /** By stream, the settlements that are not firm yet. */
@@ -71,6 +86,8 @@ final class GroupJoin {
   private @Nullable Failure failure;
   private @Nullable WholePoll whole;
   private boolean polling;
+  private boolean readingFences;
+  private int fencesDue;
   private int polls;
   private int reports;
   private int lastOrder;
@@ -82,7 +99,9 @@ final class GroupJoin {
       boolean keepsReceipts,
       Loop loop,
       Function<Map<Long, Long>, CompletableFuture<IntentLogReader.Page>> outcomes,
-      Function<Stretch, CompletableFuture<List<Receipts>>> receipts) {
+      Function<Stretch, CompletableFuture<List<Receipts>>> receipts,
+      Function<List<TransferId>, CompletableFuture<BitSet>> shownFences) {
+    this.shownFences = shownFences;
     this.id = id;
     this.join = join;
     this.keepsReceipts = keepsReceipts;
@@ -96,6 +115,10 @@ final class GroupJoin {
     return loop.nanoTime() - orderedAt > time.toNanos();
   }
 
+  long orderedAt() {
+    return orderedAt;
+  }
+
   /** Starts whatever is not under way. An order that a later one has overtaken starts nothing. */
   CompletableFuture<Report> obey(Order order) {
     CompletableFuture<Void> ready = new CompletableFuture<>();
@@ -105,6 +128,8 @@ final class GroupJoin {
       orderedAt = loop.nanoTime();
       stretches = order.stretches();
       order.foundFences().forEach(this::found);
+      fencesDue = order.fencesDue();
+      readFences();
       saved.headMap(order.joined(), true).clear();
       showAll();
       work =
@@ -129,26 +154,55 @@ final class GroupJoin {
         join.decided(),
         join.overdue(),
         join.suspects(),
-        sought(),
+        order.fencesDue() > 0 ? sought() : new Fences(Map.of(), polls),
         Map.copyOf(saved),
-        join.settled(order.settled()),
+        PackedPlaces.of(join.settled(order.settled())),
         failed);
   }
 
   private void found(long stream, Set<Long> sequences) {
-    Map<Long, Fence> listed = fences.get(stream);
+    sequences.forEach(sequence -> note(new TransferId(stream, sequence), Search.FOUND));
+  }
+
+  private void note(TransferId id, Search search) {
+    Map<Long, Fence> listed = fences.get(id.stream());
     if (listed != null) {
-      sequences.forEach(
-          sequence ->
-              listed.computeIfPresent(sequence, (same, one) -> new Fence(one.id, one.poll, true)));
+      listed.computeIfPresent(id.sequence(), (same, one) -> new Fence(id, one.poll, search));
     }
+  }
+
+  private Stream<Fence> fences(Search search) {
+    return fences.values().stream()
+        .flatMap(stream -> stream.values().stream())
+        .filter(fence -> fence.search == search);
+  }
+
+  private void readFences() {
+    List<TransferId> due =
+        fences(Search.UNREAD)
+            .filter(fence -> fence.poll <= fencesDue)
+            .limit(readingFences ? 0 : FENCES_IN_A_REPORT)
+            .map(Fence::id)
+            .toList();
+    if (due.isEmpty()) {
+      return;
+    }
+    readingFences = true;
+    loop.when(
+        shownFences.apply(due),
+        (shown, crash) -> {
+          Futures.crashOn(crash);
+          readingFences = false;
+          for (int i = 0; i < due.size(); i++) {
+            note(due.get(i), shown.get(i) ? Search.FOUND : Search.MISSED);
+          }
+          readFences();
+        });
   }
 
   private Fences sought() {
     List<Fence> oldest =
-        fences.values().stream()
-            .flatMap(stream -> stream.values().stream())
-            .filter(fence -> !fence.found)
+        fences(Search.MISSED)
             .sorted(Comparator.comparingInt(Fence::poll))
             .limit(FENCES_IN_A_REPORT)
             .toList();
@@ -196,14 +250,15 @@ final class GroupJoin {
             : IntentLogReader.Outcomes.isSettled(part.states()[i])) {
           TransferId id = new TransferId(part.stream(), part.first() + i);
           settled.put(
-              id.sequence(), known.getOrDefault(id.sequence(), new Fence(id, polls, false)));
+              id.sequence(),
+              known.getOrDefault(id.sequence(), new Fence(id, polls, Search.UNREAD)));
         }
       }
       fences.compute(part.stream(), (stream, before) -> settled.isEmpty() ? null : settled);
       held.add(
           part.firmBelow(
               settled.entrySet().stream()
-                  .filter(one -> !one.getValue().found)
+                  .filter(one -> !one.getValue().found())
                   .map(Map.Entry::getKey)
                   .findFirst()
                   .orElse(Long.MAX_VALUE)));

@@ -54,6 +54,10 @@ final class Encoded<T> {
     return form().hash;
   }
 
+  long bytes() {
+    return form().json.charLength();
+  }
+
   private Form form() {
     Form known = form;
     if (known == null) {

@@ -65,6 +65,7 @@ public final class FactFiles implements FactKeeper.Shelf {
           .add(OwnSums.class, "troubles", Map.of())
           .add(SnapshotOnly.class, "followers", List.of())
           .add(Progress.class, "slots", SlotTotals.UNKNOWN)
+          .add(ReadCounts.class, "balancesLeftOut", ReadCounts.LeftOut.NONE)
           .add(ReadCounts.class, "unreadMillisByCopy", Map.of())
           .add(ReadDoubt.class, "shownIn", null)
           .add(ReadDoubt.class, "unprovable", false)
@@ -73,6 +74,7 @@ public final class FactFiles implements FactKeeper.Shelf {
           .add(RunClock.class, "deadMillis", 0L)
           .add(RunClock.class, "outages", List.of())
           .add(RunClock.class, "recent", null)
+          .add(Pace.class, "abortedPercent", 0)
           .add(RunState.Gauges.class, "pace", Pace.NONE)
           .add(Witnesses.class, "deaf", List.of());
 

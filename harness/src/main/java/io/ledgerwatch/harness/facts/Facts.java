@@ -20,8 +20,10 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,19 @@ public final class Facts {
    */
   public record Digest(long window, int ended, Set<Long> hashes) {
     public static final Digest NONE = new Digest(0, 0, Set.of());
+
+    public Digest and(Set<Long> more) {
+      Set<Long> all = new LinkedHashSet<>(hashes);
+      all.addAll(more);
+      return new Digest(window, ended, all);
+    }
+
+    /** The hashes that another lacks. */
+    public Set<Long> less(Digest other) {
+      Set<Long> rest = new LinkedHashSet<>(hashes);
+      rest.removeAll(other.hashes);
+      return rest;
+    }
   }
 
   private Facts() {}
@@ -283,6 +298,18 @@ public final class Facts {
 
   private int ended() {
     return (ending == null ? 0 : 1) + (proven() ? 1 : 0);
+  }
+
+  /** How many kilobytes each kind of large fact takes as JSON, if it takes some. */
+  public Map<String, Long> sizes() {
+    Map<String, Long> sizes = new TreeMap<>();
+    Stream.of(Stream.ofNullable(progress), filings.stream(), parts.slices().stream())
+        .<Encoded<?>>flatMap(some -> some)
+        .forEach(
+            one -> sizes.merge(one.value().getClass().getSimpleName(), one.bytes(), Long::sum));
+    sizes.replaceAll((kind, bytes) -> bytes >> 10);
+    sizes.values().removeIf(kilobytes -> kilobytes == 0);
+    return sizes;
   }
 
   public Digest digest() {

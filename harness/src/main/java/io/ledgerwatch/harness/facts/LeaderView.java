@@ -85,7 +85,9 @@ public record LeaderView(
         Stream.of(notChecked.stream(), facts.skipped().stream(), unread.stream(), unexamined)
             .flatMap(some -> some)
             .toList(),
-        facts.part(SeenForks.NONE).warnings(),
+        Stream.of(facts.part(OpeningScans.NONE).warnings(), facts.part(SeenForks.NONE).warnings())
+            .flatMap(List::stream)
+            .toList(),
         gauges,
         Verdicts.of(setting, facts, findings));
   }

@@ -7,12 +7,14 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.judge.Setting;
+import io.ledgerwatch.harness.log.format.Unheard;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -66,13 +68,21 @@ public record Witnesses(
   }
 
   /**
-   * Whether a worker may have been known to hold this transfer's reply. A full list has dropped its
-   * earliest entries, so it says yes of whatever could have been one of them.
+   * Tests whether a worker may have been known to hold the reply to one of some settlements. A full
+   * list has dropped its earliest entries, so it says yes of whatever could have been one of them.
    */
-  public boolean mayHaveOutlived(TransferId transfer) {
-    return outlived.contains(transfer)
-        || (outlived.size() == MAX_OUTLIVED
-            && LATEST.compare(transfer, outlived.get(MAX_OUTLIVED - 1)) > 0);
+  public Predicate<Unheard> mayHaveOutlived() {
+    Map<Long, List<TransferId>> held =
+        outlived.stream().collect(Collectors.groupingBy(TransferId::stream));
+    return settled ->
+        held.getOrDefault(settled.stream(), List.of()).stream()
+                .anyMatch(id -> settled.has(id.sequence()))
+            || settled.first().filter(this::mayHaveDropped).isPresent();
+  }
+
+  private boolean mayHaveDropped(TransferId transfer) {
+    return outlived.size() == MAX_OUTLIVED
+        && LATEST.compare(transfer, outlived.get(MAX_OUTLIVED - 1)) > 0;
   }
 
   @Override

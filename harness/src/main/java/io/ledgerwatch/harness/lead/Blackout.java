@@ -17,10 +17,9 @@ final class Blackout {
   /** Tries that are further apart do not vouch for the time between them. */
   private static final long APART_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** A time this long in which the node did not run is no wait: the answer may have been there. */
-  private static final long ASLEEP_NANOS = Duration.ofMillis(Spans.LEAST_GAP_MILLIS).toNanos();
+  /** A shorter wait is no outage. A longer time in which the node did not run is no wait. */
+  private static final long GAP_NANOS = Duration.ofMillis(Spans.LEAST_GAP_MILLIS).toNanos();
 
-  private static final long SHORTEST_NANOS = Duration.ofMillis(Spans.LEAST_GAP_MILLIS).toNanos();
   private static final int USUAL_WRITES = 4;
 
   private final long reachNanos;
@@ -43,7 +42,7 @@ final class Blackout {
   }
 
   void awake(long now) {
-    sleptNanos += now - awakeAt < ASLEEP_NANOS ? 0 : now - awakeAt;
+    sleptNanos += now - awakeAt < GAP_NANOS ? 0 : now - awakeAt;
     awakeAt = now;
   }
 
@@ -69,7 +68,7 @@ final class Blackout {
   void committed(long sentAt, long now) {
     tried(now);
     trying = false;
-    leastNanos = Math.min(reachNanos, SHORTEST_NANOS + USUAL_WRITES * (now - sentAt));
+    leastNanos = Math.min(reachNanos, GAP_NANOS + USUAL_WRITES * (now - sentAt));
     boolean endsAWait = from != to && to == now;
     if (!wasServed || endsAWait || now - servedTo >= reachNanos) {
       servedFrom = now;

@@ -34,6 +34,8 @@ final class Closing {
 
   private static final int PATIENCES_IN_ALL = 10;
 
+  final Unfinished unfinished;
+
   private final Loop loop;
   private final RunSpec spec;
   private final FactKeeper keeper;
@@ -60,6 +62,7 @@ final class Closing {
     witnesses = new FinalWorkerPoll(loop, spec, keeper, log, workers);
     prover = new Prover(loop, spec, keeper, log, witnesses, auditors);
     this.faults = faults;
+    unfinished = new Unfinished(log, faults, prover, witnesses, auditors);
     startedAt = loop.nanoTime();
   }
 

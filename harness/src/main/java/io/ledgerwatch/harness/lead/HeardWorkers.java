@@ -1,6 +1,8 @@
 package io.ledgerwatch.harness.lead;
 
+import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.RunState.Waits;
+import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.harness.time.Effort;
 import io.ledgerwatch.harness.worker.Holdup;
 import io.ledgerwatch.harness.worker.Load;
@@ -10,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -84,20 +87,28 @@ public final class HeardWorkers {
     return status.stopped() && !status.handingIn();
   }
 
-  boolean slotsBehind() {
-    return recent().anyMatch(Load.Status::slotsBehind);
+  /** Transfers that workers have found missing from their slots. */
+  List<TransferId> lacked() {
+    return recent().flatMap(status -> Stream.ofNullable(status.lacked())).toList();
   }
 
   public boolean awaitAudit() {
     return recent().anyMatch(Load.Status::awaitsAudit);
   }
 
-  long readsNotJudged() {
-    return nodes.values().stream().mapToLong(heard -> heard.status().readsNotJudged()).sum();
+  /** What their own reads left open. */
+  ReadCounts reads() {
+    List<Load.Status> all = nodes.values().stream().map(Heard::status).toList();
+    return ReadCounts.ofWorkers(
+        all.stream().mapToLong(Load.Status::readsNotJudged).sum(),
+        all.stream()
+            .map(Load.Status::balancesLeftOut)
+            .filter(Objects::nonNull)
+            .reduce(ReadCounts.LeftOut.NONE, ReadCounts.LeftOut::plus));
   }
 
   /** That of the median node, by how long it was held up. */
-  Optional<Holdup> holdup() {
+  public Optional<Holdup> holdup() {
     List<Holdup> all =
         nodes.values().stream()
             .flatMap(heard -> Stream.ofNullable(heard.status().holdup()))

@@ -2,11 +2,9 @@ package io.ledgerwatch.harness.lead;
 
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Streams;
-import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.harness.Patience;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
@@ -15,7 +13,7 @@ import io.ledgerwatch.harness.facts.Tails;
 import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.log.IntentLogKeeper;
 import io.ledgerwatch.harness.log.IntentLogKeeper.LogStatus;
-import io.ledgerwatch.harness.log.format.Closure;
+import io.ledgerwatch.harness.log.format.Unheard;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.HashMap;
@@ -25,6 +23,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,13 +48,13 @@ final class MissingReplies {
   private final FactKeeper keeper;
   private final Consumer<Consumer<Heartbeat>> afterNext;
 
-  /** For each stream that is not excused, a heartbeat that came before all its open transfers. */
+  /** For each stint that is not excused, a heartbeat that came before all its open transfers. */
   private Map<Long, Long> openAfter = Map.of();
 
   /** The progress before the last whole status. A transfer that was open then came after it. */
   private long verified;
 
-  /** The streams that a reading has failed to excuse. */
+  /** The stints that a reading has failed to excuse. */
   private List<Long> refused = List.of();
 
   /** The tokens of the last reading, and when this leader first read them. */
@@ -65,7 +65,7 @@ final class MissingReplies {
   /** How many intents each stream had after that, if known. Later ones were sent later. */
   private @Nullable Map<Long, Long> endsSince;
 
-  /** The streams that are not excused, and whose open transfers were all sent later. */
+  /** The stints that are not excused, and whose open transfers were all sent later. */
   private List<Long> sentSince = List.of();
 
   /** {@code afterNext} is {@link Heartbeats#afterNext}. */
@@ -102,28 +102,28 @@ final class MissingReplies {
     sentSince =
         status.unheard().stream()
             .filter(closure -> ends != null && isBeyond(closure, ends))
-            .map(Closure::stream)
+            .map(Unheard::stint)
             .toList();
     Map<Long, Long> unexcused = new HashMap<>();
-    for (Closure closure : status.unheard()) {
+    for (Unheard closure : status.unheard()) {
       if (!closure.excused()) {
-        unexcused.put(closure.stream(), openAfter.getOrDefault(closure.stream(), verified));
+        unexcused.put(closure.stint(), openAfter.getOrDefault(closure.stint(), verified));
       }
     }
     openAfter = unexcused;
     verified = status.whole() ? verifiedBefore : verified;
   }
 
-  private static boolean isBeyond(Closure closure, Map<Long, Long> ends) {
+  private static boolean isBeyond(Unheard closure, Map<Long, Long> ends) {
     long end = ends.getOrDefault(closure.stream(), 0L);
-    return !closure.unheard().isEmpty()
-        && closure.unheard().stream().allMatch(settled -> settled.sequence() >= end);
+    return closure.first().filter(first -> first.sequence() >= end).isPresent();
   }
 
   /** Whether a stream is at risk that no reading to come can excuse. */
   boolean areLost(LogStatus status) {
-    return atRisk(status, keeper.facts()).stream()
-        .anyMatch(stream -> refused.contains(stream) || !openAfter.containsKey(stream));
+    return risky(status, keeper.facts())
+        .map(Unheard::stint)
+        .anyMatch(stint -> refused.contains(stint) || !openAfter.containsKey(stint));
   }
 
   /**
@@ -136,32 +136,23 @@ final class MissingReplies {
     Map<Long, Long> floors = progress == null ? Map.of() : progress.join().floors();
     return status.unheard().stream()
         .filter(
-            closure ->
-                !closure.excused()
-                    || (closure.retiredAt() == null
-                        && closure.unheard().stream()
-                            .filter(settled -> settled.outcome() == Outcome.ABORTED)
-                            .anyMatch(
-                                settled ->
-                                    settled.sequence()
-                                        >= floors.getOrDefault(closure.stream(), 0L))))
-        .map(Closure::stream)
+            one ->
+                !one.excused()
+                    || (one.closure().retiredAt() == null
+                        && one.hasAbortedFrom(floors.getOrDefault(one.stream(), 0L))))
+        .map(Unheard::stream)
         .toList();
   }
 
   /** The streams in which a missing reply bars a pass. */
   static List<Long> atRisk(LogStatus status, Facts facts) {
-    Witnesses witnesses = facts.part(Witnesses.NONE);
+    return risky(status, facts).map(Unheard::stream).toList();
+  }
+
+  private static Stream<Unheard> risky(LogStatus status, Facts facts) {
+    Predicate<Unheard> outlived = facts.part(Witnesses.NONE).mayHaveOutlived();
     return status.unheard().stream()
-        .filter(
-            closure ->
-                closure.unheard().stream()
-                    .anyMatch(
-                        settled ->
-                            witnesses.mayHaveOutlived(TransferId.of(settled))
-                                || (!closure.excused() && settled.outcome() == Outcome.ABORTED)))
-        .map(Closure::stream)
-        .toList();
+        .filter(one -> outlived.test(one) || (!one.excused() && one.hasAbortedFrom(0)));
   }
 
   static Reason reason(List<Long> streams, Facts facts) {

@@ -112,7 +112,7 @@ final class Prover {
     List<Reason> gaps = gaps(status.counts(), progress.join().transfers());
     gaps.forEach(keeper::ruleOutPass);
     List<Transfer> unheard =
-        status.unheard().stream().flatMap(closure -> closure.unheard().stream()).toList();
+        status.unheard().stream().flatMap(one -> one.transfers().stream()).toList();
     Facts proof = Facts.of(new Proof(progress.position(), status.ends(), unheard));
     owed = Owed.undone(keeper.judge().setting(), keeper.all().learn(proof).facts());
     if (gaps.isEmpty() && !(owed.isEmpty() && auditors.isOver(last))) {

@@ -1,6 +1,5 @@
 package io.ledgerwatch.harness.lead;
 
-import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.RunState.Gauges;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.harness.RunSpec;
@@ -49,7 +48,7 @@ record Viewer(
         audit.verifiedThrough(),
         audit.checkedThrough(),
         verified,
-        before.reads().max(ReadCounts.notJudged(workers.readsNotJudged())),
+        before.reads().max(workers.reads()),
         gaps,
         gauges);
   }

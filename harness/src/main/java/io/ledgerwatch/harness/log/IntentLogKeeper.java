@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Dispute;
 import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.harness.log.format.Closure;
+import io.ledgerwatch.harness.log.format.Unheard;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,8 +29,8 @@ public interface IntentLogKeeper extends IntentLogReader {
    */
   CompletableFuture<Void> settle(boolean everyStream);
 
-  /** Makes one attempt to note that these sealed streams are {@link Closure#excused}. */
-  void excuse(List<Long> streams);
+  /** Makes one attempt to note that these {@link Closure#stintId}s are {@link Closure#excused}. */
+  void excuse(List<Long> stints);
 
   /**
    * Lets the log drop records from memory. The next log status tells the log nodes.
@@ -48,7 +49,7 @@ public interface IntentLogKeeper extends IntentLogReader {
    * @param unanswered how many transfers were settled with no reply on record
    * @param fenced the same, with those whose reply was handed in after the settlement
    * @param ends how many intents each stream has
-   * @param unheard the closures that {@link Closure#awaitsReplies}
+   * @param unheard of each closure that {@link Closure#awaitsReplies}
    * @param answered the log nodes that it was made from
    * @param losses a sentence on each loss of records that is known to be for good
    * @param disputes the first few replies that contradict the log
@@ -61,7 +62,7 @@ public interface IntentLogKeeper extends IntentLogReader {
       long unanswered,
       long fenced,
       Map<Long, Long> ends,
-      List<Closure> unheard,
+      List<Unheard> unheard,
       Set<String> answered,
       List<String> losses,
       List<Dispute> disputes) {

@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.log;
 
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.harness.log.format.Stint;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -19,7 +20,23 @@ public interface StreamWriter {
     SEALED
   }
 
+  /**
+   * Where a writer begins.
+   *
+   * @param stint a {@link Stint#id}
+   * @param sequence that of its first intent
+   * @param reached what each slot has {@link Receipt#reached}; empty if none is known to have
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Passed along, never compared.
+  record Start(long stint, long sequence, long[] reached) {
+    public static Start of(long stream) {
+      return new Start(stream, 0, new long[0]);
+    }
+  }
+
   long stream();
+
+  Start start();
 
   State state();
 
@@ -31,7 +48,7 @@ public interface StreamWriter {
     return state() == State.STALLED;
   }
 
-  /** Appends an intent. Sequence numbers go up by one from 0. */
+  /** Appends an intent. Sequence numbers go up by one from the {@link #start}. */
   void intent(Receipt intent);
 
   /**

@@ -2,19 +2,21 @@ package io.ledgerwatch.harness.log;
 
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.harness.log.format.Stint;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * What one disk knows of the store's replies to one stream.
+ * What one disk knows of the store's replies to one stint of a stream.
  *
+ * @param stint a {@link Stint#id}
  * @param told the replies that the log may lack, and the last commits that were acknowledged. Those
  *     are the disk's mark: a log that ends before them has lost records
  * @param wholeBelow {@code told} lacks no reply that the log lacks below this sequence number; 0 if
  *     the disk cannot vouch for any
  */
-public record Testimony(long stream, List<Transfer> told, long wholeBelow) {
+public record Testimony(long stint, List<Transfer> told, long wholeBelow) {
   /** The commit that is the first to go when the store goes back, as far as can be told. */
   public Stream<Transfer> mark() {
     return told.stream()

@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -61,6 +62,8 @@ final class BranchExaminer {
 
   private boolean complete;
   private boolean awaitsAMember;
+
+  private record Suspect(String copy, boolean mayOnlyBeLate) {}
 
   private record Stall(Heartbeat heartbeat, long newest) {}
 
@@ -217,7 +220,7 @@ final class BranchExaminer {
 
   private CompletableFuture<List<Boolean>> examineAll(
       BranchSearch search, Window verified, boolean exact, Instant since) {
-    return CompletableFuture.supplyAsync(search::suspects, source.slowWork())
+    return suspects(search)
         .thenComposeAsync(
             suspects ->
                 Futures.all(
@@ -231,6 +234,46 @@ final class BranchExaminer {
                                     search, copy, suspects.contains(copy), verified, exact, since))
                         .toList()),
             source.audit().scope());
+  }
+
+  /**
+   * Members are read at different moments, so one often shows an earlier heartbeat than the others.
+   * To examine it would take its whole unverified history, and would settle nothing.
+   */
+  private CompletableFuture<List<String>> suspects(BranchSearch search) {
+    return CompletableFuture.supplyAsync(
+            () ->
+                search.suspects().stream()
+                    .map(copy -> new Suspect(copy, search.mayOnlyBeLate(copy)))
+                    .toList(),
+            source.slowWork())
+        .thenComposeAsync(
+            all -> Futures.all(all.stream().map(one -> unlessLate(one, search)).toList()),
+            source.audit().scope())
+        .thenApply(left -> left.stream().flatMap(Optional::stream).toList());
+  }
+
+  /** One that has since applied a later acknowledged heartbeat has not left the others. */
+  private CompletableFuture<Optional<String>> unlessLate(Suspect suspect, BranchSearch search) {
+    Optional<String> copy = Optional.of(suspect.copy);
+    if (!suspect.mayOnlyBeLate) {
+      return CompletableFuture.completedFuture(copy);
+    }
+    long then = Objects.requireNonNull(search.present().get(suspect.copy)).heartbeat().ordinal();
+    return source
+        .row(suspect.copy, Heartbeat.KEY)
+        .thenApply(
+            row ->
+                row.map(values -> Heartbeat.read(values, 0))
+                        .filter(now -> now.ordinal() > then && isOnTheOnlyChain(now))
+                        .isPresent()
+                    ? Optional.empty()
+                    : copy);
+  }
+
+  private boolean isOnTheOnlyChain(Heartbeat heartbeat) {
+    return source.keeper().facts().fork() == null
+        && windows.unverified().stream().map(Window::heartbeat).anyMatch(heartbeat::equals);
   }
 
   /**

@@ -167,11 +167,20 @@ public final class LossExaminer implements Examiner {
     return headway;
   }
 
-  public Consumer<Heartbeat> sending() {
+  /**
+   * Where there are too many slots to read them all, the transfers that workers lack say which to
+   * read. The ledger check finds the same ones, but after a takeover it is many seconds behind.
+   */
+  public Consumer<Heartbeat> sending(List<TransferId> lacked) {
     if (known == null) {
       return heartbeat -> {};
     }
-    Due due = new Due(audit.ledger().decided(), audit.ledger().overdue(), known);
+    List<TransferId> overdue =
+        Stream.concat(
+                audit.ledger().overdue().stream(), lacked.stream().filter(any -> hasManySlots()))
+            .distinct()
+            .toList();
+    Due due = new Due(audit.ledger().decided(), overdue, known);
     return heartbeat -> reader.sent(heartbeat, due);
   }
 
@@ -294,9 +303,7 @@ public final class LossExaminer implements Examiner {
   }
 
   private CompletableFuture<Map<Long, long[]>> rings(Look member, KeyRange range) {
-    return reader
-        .read(member, range)
-        .thenApplyAsync(rows -> rows.reached(slots), hasManySlots() ? slowWork : Runnable::run);
+    return reader.rings(member, range, hasManySlots() ? slowWork : Runnable::run);
   }
 
   private CompletableFuture<Map<Long, long[]>> rings(Look member, List<Long> streams) {

@@ -13,6 +13,7 @@ import io.ledgerwatch.audit.exhibit.LossExhibit;
 import io.ledgerwatch.audit.exhibit.MemberRollback;
 import io.ledgerwatch.audit.exhibit.ReadsExhibit;
 import io.ledgerwatch.audit.judge.Filing;
+import io.ledgerwatch.harness.Awaited;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -149,6 +150,14 @@ public final class OffChain implements Examiner {
   /** Whether it is known, as far as it can be, which members had a loss, and what it left. */
   public boolean knowsSides() {
     return hasLookedAtSides() && survivors.idle() && !branches.awaitsAMember();
+  }
+
+  /** Adds what keeps it from {@link #knowsSides}. */
+  public Awaited addTo(Awaited awaited) {
+    return awaited
+        .unless(hasLookedAtSides(), "the looks at the members' sides")
+        .unless(survivors.idle(), "the weighing of what a loss left")
+        .unless(!branches.awaitsAMember(), "a member that can decide a split");
   }
 
   /** Whether the loss of a minority is counted. Such members leave the others' count open. */

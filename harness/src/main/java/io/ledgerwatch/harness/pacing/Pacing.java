@@ -13,6 +13,7 @@ import io.ledgerwatch.harness.lead.HeardWorkers;
 import io.ledgerwatch.harness.lead.Heartbeats;
 import io.ledgerwatch.harness.lead.Pin;
 import io.ledgerwatch.harness.reads.Reading;
+import io.ledgerwatch.harness.worker.Holdup;
 import io.ledgerwatch.harness.worker.Load;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
@@ -40,6 +41,10 @@ public final class Pacing {
   /** What a log node holds in memory for a commit, until that is verified. */
   private static final long LOGGED_BYTES_PER_TRANSFER = 32;
 
+  /** A new leader's deputy takes in all outcomes at once, beside its join for the last leader. */
+  private static final long JOINED_BYTES_PER_TRANSFER = 256;
+
+  private final boolean large;
   private final Loop loop;
   private final RunSpec spec;
   private final Heartbeats heartbeats;
@@ -60,7 +65,8 @@ public final class Pacing {
     this.pin = pin;
     this.workers = workers;
     throttle = new Throttle(spec, before, loop.nanoTime());
-    readers = new ReaderWatch(Roster.of(spec).isLarge());
+    large = Roster.of(spec).isLarge();
+    readers = new ReaderWatch(large);
     ledSince = loop.nanoTime();
     seenAt = ledSince;
     uncontradictedAt = ledSince;
@@ -90,7 +96,7 @@ public final class Pacing {
   }
 
   public Pace pace() {
-    return throttle.pace(spacedMillis);
+    return throttle.pace(spacedMillis, workers.holdup().map(Holdup::abortedPercent).orElse(0));
   }
 
   /**
@@ -149,11 +155,13 @@ public final class Pacing {
     return readers.hindrance().orElse(null);
   }
 
-  /** Half a heap of each log group. Heaps are made larger for the plan's delay. */
+  /**
+   * Half a heap of each log group, or in a large run the heap of its deputy. Heaps are made larger
+   * for the plan's delay.
+   */
   private long mostUnverified() {
     return Runtime.getRuntime().maxMemory()
-            / 2
-            / LOGGED_BYTES_PER_TRANSFER
+            / (large ? JOINED_BYTES_PER_TRANSFER : 2 * LOGGED_BYTES_PER_TRANSFER)
             * spec.logGroups().size()
         + (spec.rate() == 0 ? spec.likelyRate() : spec.rate()) * spec.auditDelay().toSeconds();
   }

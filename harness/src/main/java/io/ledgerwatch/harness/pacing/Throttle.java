@@ -7,6 +7,8 @@ import io.ledgerwatch.audit.Pace;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.check.Stage;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,6 +49,9 @@ final class Throttle {
   private static final Duration JUST_NOW = Duration.ofMillis(500);
   private static final Duration LATELY = Duration.ofSeconds(3);
 
+  private record Grant(long at, double rate) {}
+
+  private final Deque<Grant> grants = new ArrayDeque<>();
   private final double planned;
   private final Duration delay;
   private final double presumed;
@@ -125,7 +130,7 @@ final class Throttle {
     if (loadMillis > 0) {
       grant(allowed, loadMillis / 1e3);
       holdsBack = queued && granted < planned;
-      account(loadMillis, byTheStore ? "" : slowest);
+      account(now, loadMillis, byTheStore ? "" : slowest);
     }
   }
 
@@ -154,7 +159,7 @@ final class Throttle {
     return gauges.values().stream().mapToDouble(Gauge::backlogSeconds).max().orElse(0);
   }
 
-  Pace pace(long snapshotsSpacedMillis) {
+  Pace pace(long snapshotsSpacedMillis, int abortedPercent) {
     Pace.Setter most = Pace.Setter.PLAN;
     for (Pace.Setter one : Pace.Setter.values()) {
       most = millis(one) > millis(most) ? one : most;
@@ -168,7 +173,8 @@ final class Throttle {
         granted < planned ? (long) Math.ceil(granted) : 0,
         new LinkedHashMap<>(lagMillis),
         (long) (backlogSeconds() * 1000),
-        snapshotsSpacedMillis);
+        snapshotsSpacedMillis,
+        abortedPercent);
   }
 
   private Gauge gauge(Stage first, long now) {
@@ -208,9 +214,14 @@ final class Throttle {
   /**
    * @param slowest the stage of the audit that allows the least; empty if that waits for the store
    */
-  private void account(long loadMillis, String slowest) {
+  private void account(long now, long loadMillis, String slowest) {
     double load = Math.max(commits.perSecond(LATELY), commits.perSecond(JUST_NOW));
-    if (holdsBack && !slowest.isEmpty() && load > NEAR * granted) {
+    grants.add(new Grant(now, granted));
+    grants.removeIf(old -> now - old.at > LATELY.toNanos());
+    // Behind slow links the load follows a rising grant seconds later, and for many seconds.
+    double least = grants.stream().mapToDouble(Grant::rate).min().orElseThrow();
+    boolean rising = granted < planned && load > NEAR * least && load <= NEAR * planned;
+    if (!slowest.isEmpty() && (rising || (holdsBack && load > NEAR * granted))) {
       setter = Pace.Setter.AUDIT;
       heldMillis.merge(slowest, loadMillis, Long::sum);
     } else {

@@ -37,6 +37,10 @@ public record FirstLists(long verified, List<Listing> stretches) implements Part
       Comparator.<Listing>comparingLong(one -> one.stretch.end.ordinal())
           .thenComparing(one -> one.stretch.copy)
           .thenComparingInt(Listing::part)
+          .thenComparingLong(one -> one.stretch.after)
+          .thenComparing(Listing::continues)
+          .thenComparing(one -> one.sums.accounts() == null)
+          .thenComparingLong(one -> one.stretch.start.ordinal())
           .thenComparing(Listing::toString);
 
   /**

@@ -36,7 +36,7 @@ final class FreshReads {
   private final Loop loop;
   private final Store store;
   private final IntFunction<Suspects> suspects;
-  private final FreshBalances balances;
+  private final LackedLegs legs;
   private final BiConsumer<long[], LatestRows> receipts;
   private final boolean promised;
   private long readAt;
@@ -46,9 +46,9 @@ final class FreshReads {
       Loop loop,
       Store store,
       IntFunction<Suspects> suspects,
-      FreshBalances balances,
+      LackedLegs legs,
       BiConsumer<long[], LatestRows> receipts) {
-    this.balances = balances;
+    this.legs = legs;
     this.receipts = receipts;
     this.loop = loop;
     this.store = store;
@@ -71,7 +71,7 @@ final class FreshReads {
     }
     readAt = loop.nanoTime();
     long sentAt = readAt;
-    SuspicionBook.Moment before = balances.now();
+    SuspicionBook.Moment before = legs.now();
     long[] keys = writes.stream().mapToLong(Write::key).toArray();
     loop.when(
         store.readLatest(keys),
@@ -104,7 +104,9 @@ final class FreshReads {
                 0,
                 Text.of(read.values(), row),
                 Text.of(batch.values(), write.index()));
-        balances.lackedALeg(before, old, new ReadDoubt.Slot(write.slot(), write.reached()), sentAt);
+        legs.follow(
+            new LackedLegs.Lack(
+                before, sentAt, old, new ReadDoubt.Slot(write.slot(), write.reached())));
       }
     }
   }

@@ -13,6 +13,7 @@ import io.ledgerwatch.harness.reads.Answer.Contradicted;
 import io.ledgerwatch.harness.reads.Answer.ForTheAudit;
 import io.ledgerwatch.harness.reads.Answer.Plain;
 import io.ledgerwatch.harness.reads.Answer.StillWrong;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +38,7 @@ public sealed interface Question extends Suspicion.OfARead
         Question.OutOfOrder,
         Question.SamePosition,
         Question.NextHeartbeat,
+        Question.UnlessHeld,
         Question.Unanswerable,
         Question.UnlessRestarted,
         Question.UnlessAnyWentBack,
@@ -255,6 +257,34 @@ public sealed interface Question extends Suspicion.OfARead
           .thenApply(
               now ->
                   now.ordinal() < ordinal ? Plain.NONE_YET : new ForTheAudit(doubt.endingAt(now)));
+    }
+  }
+
+  /**
+   * No history had some balances. Those that the copy has now were right all the same: the account
+   * was at rest, and it was the read beside them that was wrong.
+   */
+  record UnlessHeld(NextHeartbeat next) implements Question {
+    @Override
+    public Row read() {
+      return next.read();
+    }
+
+    @Override
+    public CompletableFuture<Answer> ask(CopyCalls copy) {
+      List<Row> rows = next.doubt.reads().rows();
+      long[] keys = rows.stream().mapToLong(Row::key).sorted().distinct().toArray();
+      return copy.readNow(keys)
+          .thenApply(now -> rows.stream().filter(row -> !isIn(now.values(), keys, row)).toList())
+          .thenCompose(
+              left ->
+                  left.isEmpty()
+                      ? CompletableFuture.completedFuture(Plain.STORED)
+                      : new NextHeartbeat(next.doubt.ofRows(left), next.ordinal).ask(copy));
+    }
+
+    private static boolean isIn(Values now, long[] keys, Row row) {
+      return Objects.equals(Text.of(now, Arrays.binarySearch(keys, row.key())), row.got());
     }
   }
 

@@ -4,6 +4,7 @@ import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.Row;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,12 @@ public record ReadDoubt(
    */
   ReadDoubt of(@Nullable String copy) {
     WrongReads its = new WrongReads(copy, reads.reads(), reads.millis(), reads.rows());
+    return new ReadDoubt(its, since, until, receipt, usual, unprovable, shownIn);
+  }
+
+  /** The same for some of its rows. The audit judges the first, and then turns to the others. */
+  public ReadDoubt ofRows(List<Row> some) {
+    WrongReads its = new WrongReads(reads.copy(), reads.reads(), reads.millis(), some);
     return new ReadDoubt(its, since, until, receipt, usual, unprovable, shownIn);
   }
 

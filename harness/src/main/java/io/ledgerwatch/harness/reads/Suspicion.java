@@ -30,10 +30,12 @@ public record Suspicion(
     @JsonSubTypes.Type(value = Question.OutOfOrder.class, name = "out-of-order"),
     @JsonSubTypes.Type(value = Question.SamePosition.class, name = "same-position"),
     @JsonSubTypes.Type(value = Question.NextHeartbeat.class, name = "next-heartbeat"),
+    @JsonSubTypes.Type(value = Question.UnlessHeld.class, name = "unless-held"),
     @JsonSubTypes.Type(value = Question.Unanswerable.class, name = "unanswerable"),
     @JsonSubTypes.Type(value = Question.UnlessRestarted.class, name = "unless-restarted"),
     @JsonSubTypes.Type(value = Question.UnlessCrashed.class, name = "unless-crashed"),
     @JsonSubTypes.Type(value = Question.UnlessAnyWentBack.class, name = "unless-any-went-back"),
+    @JsonSubTypes.Type(value = GivenBalances.class, name = "given-balances"),
     @JsonSubTypes.Type(value = ReadDoubt.class, name = "doubt"),
     @JsonSubTypes.Type(value = Proven.class, name = "proven"),
     @JsonSubTypes.Type(value = Lasting.class, name = "lasting"),
@@ -44,7 +46,7 @@ public record Suspicion(
   }
 
   /** A stage at which the read is known. */
-  public sealed interface OfARead extends Stage permits Question, ReadDoubt, Proven {
+  public sealed interface OfARead extends Stage permits GivenBalances, Question, ReadDoubt, Proven {
     /** The row that looked wrong. */
     Row read();
 
@@ -85,10 +87,13 @@ public record Suspicion(
     return new Suspicion(origin, number, copy, Math.max(after, position), stage);
   }
 
-  /** Grows with each stage, and with each further read of a proof. */
+  /** Grows with each stage, with each cleared row of a doubt, and with each read of a proof. */
   long progress() {
+    if (stage instanceof ReadDoubt doubt) {
+      return -doubt.reads().rows().size();
+    }
     return stage instanceof Proven proven
-        ? 2 + proven.reads().reads()
-        : stage instanceof ReadDoubt ? 1 : 0;
+        ? proven.reads().reads()
+        : Long.MIN_VALUE + (stage instanceof GivenBalances ? 0 : 1);
   }
 }

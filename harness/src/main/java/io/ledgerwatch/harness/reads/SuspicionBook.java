@@ -21,10 +21,11 @@ public final class SuspicionBook {
    * A moment of the run, by which later reads are dated.
    *
    * @param verified the position through which every check had passed
+   * @param window the ordinal of the heartbeat at that position
    * @param tails the members' {@link io.ledgerwatch.api.CopyState#tail} tokens, as last read
    */
-  public record Moment(long verified, Map<String, String> tails) {
-    static final Moment NONE = new Moment(0, Map.of());
+  public record Moment(long verified, long window, Map<String, String> tails) {
+    static final Moment NONE = new Moment(0, 0, Map.of());
   }
 
   private final String origin;

@@ -9,6 +9,7 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Decimal;
+import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.WrongReads.How;
@@ -34,11 +35,15 @@ public final class WorkerReads {
   private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int SAMPLE_ROWS = 32;
 
+  /** When a read was sent: after a moment, and at a time. */
+  public record Sent(SuspicionBook.Moment before, long at) {}
+
   private final Bank bank;
   private final Loop loop;
   private final Store store;
   private final FreshReads fresh;
-  private final FreshBalances balances;
+  private final LackedLegs legs;
+  private final BalanceGatherer balances;
   private final Workload workload;
   private final OrderChecks order;
   private final SuspicionBook book;
@@ -51,17 +56,41 @@ public final class WorkerReads {
   private int samples;
   private long notJudged;
 
-  public WorkerReads(RunSpec spec, Loop loop, Store store, SuspicionBook book) {
+  public WorkerReads(RunSpec spec, String node, Loop loop, Store store, SuspicionBook book) {
     this.book = book;
     bank = spec.bank();
     this.loop = loop;
     this.store = store;
-    balances = new FreshBalances(spec, loop, store, book);
-    fresh = new FreshReads(loop, store, this::suspects, balances, this::judgeReceipts);
+    UnplacedReads unplaced = new UnplacedReads(loop, store, book);
+    legs = new LackedLegs(unplaced);
+    balances = new BalanceGatherer(spec, node, unplaced);
+    fresh = new FreshReads(loop, store, this::suspects, legs, this::judgeReceipts);
 
     workload = new Workload(bank);
     order = new OrderChecks(spec, loop, store, book, () -> notJudged++);
     sampledAt = loop.nanoTime();
+  }
+
+  /** Dates a read that is about to be sent. */
+  public Sent sending() {
+    return new Sent(book.latest(), loop.nanoTime());
+  }
+
+  /** Takes every read again, with the transfers that were built on it, which may be none. */
+  public void builtOn(
+      Sent sent, long[] keys, LatestRows read, Transactions batch, Commits answers) {
+    if (!canBeReadAgain(read, 0)) {
+      balances.take(sent, keys, read, batch, answers);
+    }
+  }
+
+  public void tick(boolean stopped) {
+    balances.tick(stopped);
+  }
+
+  /** The balances that nobody will judge. */
+  public ReadCounts.LeftOut leftOut() {
+    return balances.leftOut();
   }
 
   /** Takes the store's answers to a batch that was sent at this time. */
@@ -87,7 +116,7 @@ public final class WorkerReads {
 
   /** Whether the last commits may yet show a wrong read. That ends within seconds of the load. */
   public boolean isBusy() {
-    return order.isBusy() || balances.isBusy();
+    return order.isBusy() || legs.isBusy() || balances.isBusy();
   }
 
   /** How many answers looked wrong, where the store then gave no way to tell. */
@@ -104,11 +133,7 @@ public final class WorkerReads {
     int row = Math.floorMod(samples++, read.size());
     judgeReceipts(keys, read);
     learnOpening(keys, read, row);
-    if (canBeReadAgain(read, row)) {
-      readAgain(keys, read, row, false);
-    } else {
-      balances.sample(keys);
-    }
+    readAgain(keys, read, row, false);
   }
 
   /** Takes a read that gave an account no balance, or more than the whole bank has. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Promise;
+import io.ledgerwatch.audit.capture.Capture;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.audit.exhibit.Exhibit;
@@ -16,9 +17,12 @@ import io.ledgerwatch.audit.search.RowSearch;
 import io.ledgerwatch.audit.search.WindowSearch;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
+import io.ledgerwatch.harness.check.Windows;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongUnaryOperator;
@@ -31,13 +35,16 @@ import java.util.stream.Stream;
  * refuses a transfer whose rows were wrong already, and a follower that is loaded again shows
  * receipts that the others have had for long.
  *
- * <p>A borrower is not read: its past rows are worked out from the lender's.
+ * <p>A copy that no longer answers may have written such a row again before it went, and its
+ * history then shows what the row held. A borrower is not read: its past rows are worked out from
+ * the lender's.
  *
  * @param unanswered is run if an exhibit has to wait for a row, so that the search is made again
  */
 record HeldRows(
     Loop loop,
     Auditors auditors,
+    Windows windows,
     Executor slowWork,
     WindowSearch search,
     ToLongFunction<String> start,
@@ -46,6 +53,9 @@ record HeldRows(
 
   /** A read that is rolled back also waits for some heartbeats. */
   private static final Duration ROLLED_BACK_LIMIT = Duration.ofSeconds(4);
+
+  /** A copy that is only slow has ever more history, and is asked for the row again anyway. */
+  private static final int LATER_WINDOWS = 32;
 
   CompletableFuture<List<Exhibit>> add(List<Exhibit> exhibits) {
     return Futures.all(exhibits.stream().map(this::add).toList());
@@ -63,7 +73,9 @@ record HeldRows(
     if (keys.isEmpty() || !auditors.layout().hasOwnSlots(step.copy())) {
       return completedFuture(step);
     }
-    return read(step.copy(), keys, key -> step.changes().get(0).own())
+    long own = step.changes().get(0).own();
+    return read(step.copy(), keys, key -> own)
+        .thenCompose(rows -> orAsOverwritten(step.copy(), own, keys, rows))
         .thenApply(
             rows -> {
               if (rows.size() < keys.size()) {
@@ -74,6 +86,40 @@ record HeldRows(
               }
               return step.holding(rows);
             });
+  }
+
+  /** Adds each row that was not read, as the next write to it in the copy's history found it. */
+  private CompletableFuture<List<Change>> orAsOverwritten(
+      String copy, long own, List<Long> keys, List<Change> read) {
+    List<Piece> later =
+        windows.unverified().stream()
+            .filter(window -> window.readOn().contains(copy) && window.own(copy) > own)
+            .map(window -> window.history(copy))
+            .takeWhile(history -> !history.isGap())
+            .limit(LATER_WINDOWS)
+            .flatMap(history -> history.pieces().stream())
+            .toList();
+    if (read.size() == keys.size() || !auditors.layout().listsCommits(copy)) {
+      return completedFuture(read);
+    }
+    List<Long> unread =
+        keys.stream().filter(key -> read.stream().noneMatch(row -> row.key() == key)).toList();
+    return auditors
+        .patience()
+        .some(loop, LIMIT, unread, key -> auditors.captured(later, KeyRange.single(key)))
+        .thenApply(
+            histories ->
+                Stream.concat(
+                        read.stream(),
+                        histories.values().stream().flatMap(one -> heldAt(own, one).stream()))
+                    .toList());
+  }
+
+  private static Optional<Change> heldAt(long own, Capture historyOfARow) {
+    return RowSearch.changes(historyOfARow).stream()
+        .filter(change -> change.own() > own)
+        .min(Comparator.comparingLong(Change::own))
+        .map(next -> new Change(own, next.key(), next.before(), next.before()));
   }
 
   /** Whatever such a member held, it did not make a write that its history lacks. */

@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.Kind;
 import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.RowExhibit;
 import io.ledgerwatch.audit.judge.Anomaly;
+import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.harness.loss.CopySource;
 import io.ledgerwatch.harness.loss.Examiner;
 import io.ledgerwatch.harness.loss.LackedTransfer;
@@ -19,7 +20,7 @@ import java.util.function.Supplier;
 /**
  * Keeps asking about what only plain reads say of stored rows, as a copy may answer wrongly for
  * seconds. A loss falls if the copy turns out to have the transfer. A wrong row on a copy that
- * misreads counts only once it has outlasted those reads.
+ * misreads counts only once it has outlasted those reads. One that lacks its later read gets it.
  */
 public final class Rereads implements Examiner {
   /** How long the close waits for reads that may be wrong to come right. */
@@ -38,11 +39,13 @@ public final class Rereads implements Examiner {
 
   private final CopySource source;
   private final Loop loop;
+  private final RowWatcher watcher;
   private final Map<Object, Watch> watches = new HashMap<>();
 
   Rereads(CopySource source) {
     this.source = source;
     loop = source.audit().scope();
+    watcher = new RowWatcher(loop, source.auditors(), source.audit().windows(), source.keeper());
   }
 
   @Override
@@ -62,7 +65,8 @@ public final class Rereads implements Examiner {
 
   private List<Watch> open() {
     List<Watch> open = new ArrayList<>();
-    for (Exhibit exhibit : source.filed(Exhibit.class).toList()) {
+    for (Filing filing : source.keeper().facts().filings()) {
+      Exhibit exhibit = filing.exhibit();
       for (Exhibit.Lack lack : exhibit.restsOn()) {
         if (source.writers().contains(lack.copy())) {
           open.add(
@@ -75,6 +79,9 @@ public final class Rereads implements Examiner {
           && source.keeper().judge().anomalies(row).stream()
               .anyMatch(one -> one.blame() == Anomaly.Blame.BY_READS)) {
         open.add(watch(row, () -> new LastingRow(source, row)));
+      } else if (exhibit instanceof RowExhibit row && row.lender() == null && watcher.isOpen(row)) {
+        open.add(
+            watch(List.of(row.subject(), row.observations()), () -> new OpenRow(watcher, filing)));
       }
     }
     return open;

@@ -24,7 +24,7 @@ record RowWatcher(Loop loop, Auditors auditors, Windows windows, Reader reader, 
   private static final Duration LOOK_LIMIT = Duration.ofSeconds(3);
 
   /** A wrong value that lasts this long is called stored. */
-  private static final Duration LASTING = Duration.ofMillis(2500);
+  static final Duration LASTING = Duration.ofMillis(2500);
 
   /** The later read is tried this often while the copy is out of reach. */
   private static final int LATER_LOOKS = 3;
@@ -106,7 +106,7 @@ record RowWatcher(Loop loop, Auditors auditors, Windows windows, Reader reader, 
   }
 
   /** Whether the row would count as damaged if a later read gave its last value again. */
-  private boolean isOpen(RowExhibit row) {
+  boolean isOpen(RowExhibit row) {
     Observation last = row.observations().get(row.observations().size() - 1);
     Observation again =
         new Observation(

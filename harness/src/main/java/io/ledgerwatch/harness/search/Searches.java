@@ -10,6 +10,7 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.capture.Layout;
 import io.ledgerwatch.audit.exhibit.LossExhibit;
 import io.ledgerwatch.audit.judge.SearchExtent;
+import io.ledgerwatch.harness.Awaited;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
@@ -52,6 +53,13 @@ public final class Searches {
   private static final int MAX_WINDOWS = 12;
 
   private static final int MAX_SNAPSHOTS_EACH = 2;
+
+  /**
+   * Snapshots go on during the close, and a damaged copy fails every one. So many outlast the wrong
+   * reads for which the close waits.
+   */
+  private static final int MAX_SNAPSHOTS_IF_MISREAD = 8;
+
   private static final int MAX_ATTEMPTS = 5;
 
   /** Copies report a window within moments of each other, and are best compared all at once. */
@@ -71,7 +79,7 @@ public final class Searches {
   /** A window's history, or one copy's snapshot at its end. */
   private record Subject(Window window, @Nullable String snapshotOf) {}
 
-  /** What there is to see of a subject. */
+  /** What there is to see of a subject. A snapshot can fail before all of it has been read. */
   private record Inputs(Set<String> copies, List<TransferId> suspects) {}
 
   /** The last search of a subject. {@code attempts} counts those that lacked something. */
@@ -150,9 +158,13 @@ public final class Searches {
     refiners = List.of(rereads, bounds);
   }
 
-  /** To be called as a heartbeat is about to be sent. The result takes it once it has its value. */
-  public Consumer<Heartbeat> sending() {
-    return losses.sending().andThen(offChain::sent).andThen(bounds.sending());
+  /**
+   * To be called as a heartbeat is about to be sent. The result takes it once it has its value.
+   *
+   * @param lacked transfers that workers have found missing from their slots
+   */
+  public Consumer<Heartbeat> sending(List<TransferId> lacked) {
+    return losses.sending(lacked).andThen(offChain::sent).andThen(bounds.sending());
   }
 
   /** Whether nothing is left to examine, for now. */
@@ -204,6 +216,18 @@ public final class Searches {
 
   private boolean hasLostAShard() {
     return shards.filter(ShardExaminer::hasFoundALoss).isPresent();
+  }
+
+  /** Adds what keeps it from being {@link #idle}, and from {@link #knowsLosses}. */
+  public Awaited addTo(Awaited awaited) {
+    Stream.concat(finders.stream(), refiners.stream())
+        .forEach(one -> awaited.unless(one.idle(), one.getClass().getSimpleName()));
+    return offChain
+        .addTo(awaited)
+        .unless(running.isEmpty(), running.size() + " searches under way")
+        .unless(owed().isEmpty(), owed().size() + " searches owed")
+        .unless(!mayShowDamagedSlots(), "a judgement of the slots")
+        .unless(losses.isComplete(), "a look at every copy's slots with the log closed");
   }
 
   /** Grows while the searches make headway. */
@@ -339,11 +363,12 @@ public final class Searches {
         .distinct();
   }
 
-  /** Wrong reads can spoil the first few, so a copy that misreads has its latest searched too. */
+  /** Wrong reads can spoil the first few, so a copy that misreads has a later one searched too. */
   private Stream<Window> failedSnapshots(String copy) {
     List<Window> failed =
         audit.windows().unverified().stream()
             .filter(end -> end.failedSnapshots().containsKey(copy))
+            .limit(MAX_SNAPSHOTS_IF_MISREAD)
             .toList();
     boolean latestToo = failed.size() > MAX_SNAPSHOTS_EACH && rereads.misreads(copy);
     return Stream.concat(
@@ -419,7 +444,11 @@ public final class Searches {
     return subject.snapshotOf == null
         ? new Inputs(
             Set.copyOf(subject.window.readOn()), audit.ledger().suspects(subject.window.ordinal()))
-        : new Inputs(Set.of(), List.of());
+        : new Inputs(
+            subject.window.snapshots().containsKey(subject.snapshotOf)
+                ? Set.of(subject.snapshotOf)
+                : Set.of(),
+            List.of());
   }
 
   private void start(Subject subject) {

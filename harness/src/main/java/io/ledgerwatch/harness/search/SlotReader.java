@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Reads single slots on the copies, and knows which transfers each copy must hold by now. */
@@ -189,6 +190,13 @@ public final class SlotReader {
     return shown == null
         ? auditors.read(Piece.snapshot(look.copy(), range, look.own()))
         : Present.rows(store, look.copy(), range, shown);
+  }
+
+  /** What some slots of a copy have reached, by stream. It shows no less than a look did. */
+  public CompletableFuture<Map<Long, long[]>> rings(Look look, KeyRange range, Executor parsing) {
+    return look.unplaced() == null
+        ? auditors.reached(Piece.snapshot(look.copy(), range, look.own()))
+        : read(look, range).thenApplyAsync(rows -> rows.reached(slots), parsing);
   }
 
   private CompletableFuture<Look> look(String copy) {

@@ -225,7 +225,9 @@ final class SnapshotExaminer {
     return CompletableFuture.supplyAsync(mending::account, slowWork)
         .thenComposeAsync(
             account -> {
-              if (account.isEmpty() || !served(end, copy).contains(account.getAsLong())) {
+              if (account.isEmpty()
+                  || served(snapshot).stream()
+                      .noneMatch(range -> range.contains(account.getAsLong()))) {
                 return none;
               }
               KeyRange key = KeyRange.single(account.getAsLong());
@@ -251,7 +253,7 @@ final class SnapshotExaminer {
         .thenCompose(
             sum ->
                 sum.get(0).equals(base.snapshot.total().rows())
-                    ? narrow(base, snapshot, List.of(served(end, copy)))
+                    ? narrow(base, snapshot, served(snapshot))
                     : CompletableFuture.completedFuture(List.<KeyRange>of()))
         .thenCompose(ranges -> rowsOf(end, copy, base, snapshot, ranges));
   }
@@ -279,11 +281,17 @@ final class SnapshotExaminer {
             loop);
   }
 
-  /** The keys of a failed snapshot, of which the copy may have served only a piece. */
-  private static KeyRange served(Window end, String copy) {
-    return end.snapshots().containsKey(copy)
-        ? KeyRange.table(Keys.ACCOUNTS)
-        : end.failedPieces(copy).get(0).range();
+  /** The keys of a failed snapshot, of which the copy may have served only a piece so far. */
+  private static List<KeyRange> served(List<Piece> snapshot) {
+    List<KeyRange> ranges = new ArrayList<>();
+    for (Piece piece : snapshot) {
+      KeyRange range = piece.range();
+      if (!ranges.isEmpty() && ranges.get(ranges.size() - 1).to() == range.from()) {
+        range = new KeyRange(ranges.remove(ranges.size() - 1).from(), range.to());
+      }
+      ranges.add(range);
+    }
+    return ranges;
   }
 
   /** Another copy's row at the same heartbeat does not say until when this copy's was right. */

@@ -326,7 +326,15 @@ final class WindowExaminer {
             new EarlierReceipts(loop, auditors, judge, audit.windows(), start)::add, loop)
         .thenComposeAsync(exhibits -> withUnsearched(end, exhibits), loop)
         .thenComposeAsync(
-            new HeldRows(loop, auditors, slowWork, search, served, () -> placed.set(false))::add,
+            new HeldRows(
+                    loop,
+                    auditors,
+                    audit.windows(),
+                    slowWork,
+                    search,
+                    served,
+                    () -> placed.set(false))
+                ::add,
             loop)
         .thenCompose(new AppliedAborts(this::logged, search, slowWork)::count)
         .thenComposeAsync(

@@ -5,7 +5,7 @@ import io.ledgerwatch.audit.Outage.Cause;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Splits a gap between commits by whose doing it was. */
+/** Splits a gap between acknowledgements by whose doing it was. */
 final class Causes {
   /** A shorter time with nothing asked of the store lies between two tries. */
   private static final long UNTRIED_MILLIS = 1000;
@@ -27,18 +27,26 @@ final class Causes {
       }
       boolean ran = untried.parts(effort.offers().gapsUntil(now), UNTRIED_MILLIS).isEmpty();
       if (untried.from() - from >= EDGE_MILLIS) {
-        outages.add(new Outage(from, untried.from() - from, Cause.STORE));
+        add(outages, from, untried.from(), Cause.STORE);
         from = untried.from();
       }
       long to = isLast ? gap.to() : untried.to();
       if (to > from) {
-        outages.add(new Outage(from, to - from, ran || withheld ? Cause.HARNESS : Cause.UNKNOWN));
+        add(outages, from, to, ran || withheld ? Cause.HARNESS : Cause.UNKNOWN);
       }
       from = to;
     }
     if (from < gap.to()) {
-      outages.add(new Outage(from, gap.to() - from, Cause.STORE));
+      add(outages, from, gap.to(), Cause.STORE);
     }
     return outages;
+  }
+
+  /** Neighbours with one cause become one part, or they would pass for two outages. */
+  private static void add(List<Outage> parts, long from, long to, Cause cause) {
+    int last = parts.size() - 1;
+    long start =
+        last >= 0 && parts.get(last).cause() == cause ? parts.remove(last).atMillis() : from;
+    parts.add(new Outage(start, to - start, cause));
   }
 }

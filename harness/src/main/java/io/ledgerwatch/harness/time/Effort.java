@@ -20,8 +20,6 @@ public record Effort(
   /** The first order takes a moment to reach the workers. */
   private static final long FIRST_ORDER_MILLIS = 1000;
 
-  private static final long PROMPT_MILLIS = 1000;
-
   Effort(Spans commits, Spans answers, Spans offers, Spans tries) {
     this(commits, answers, offers, tries, Spans.NONE, Spans.NONE);
   }
@@ -39,7 +37,7 @@ public record Effort(
 
   /** Late word may be of a commit from before an outage, and must not split that. */
   public static Effort acknowledged(long sentMillis, long heardMillis) {
-    long earliest = heardMillis - sentMillis <= PROMPT_MILLIS ? heardMillis : sentMillis;
+    long earliest = heardMillis - sentMillis < Spans.LEAST_GAP_MILLIS ? heardMillis : sentMillis;
     return new Effort(Spans.NONE, Spans.of(earliest, heardMillis), Spans.NONE, Spans.NONE);
   }
 

@@ -1,7 +1,6 @@
 package io.ledgerwatch.harness.time;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -12,6 +11,15 @@ import java.util.List;
 record Gap(long from, long to, long waitMillis) {
   long millis() {
     return to - from;
+  }
+
+  /** Whether a moment lies inside, and so far from the start that it would part two gaps. */
+  boolean isCutBy(long moment) {
+    return from + Spans.LEAST_GAP_MILLIS <= moment && moment < to;
+  }
+
+  boolean overlaps(long start, long end) {
+    return start < to && from < end;
   }
 
   /** The part between two moments. Its length is negative if there is none. */
@@ -44,17 +52,6 @@ record Gap(long from, long to, long waitMillis) {
       keep(next, apart);
     }
     return apart;
-  }
-
-  /** In order, and with those that touch or overlap as one. */
-  static List<Gap> joined(List<Gap> gaps) {
-    List<Gap> joined = new ArrayList<>();
-    for (Gap gap : gaps.stream().sorted(Comparator.comparingLong(Gap::from)).toList()) {
-      boolean touches = !joined.isEmpty() && joined.get(joined.size() - 1).to >= gap.from;
-      Gap first = touches ? joined.remove(joined.size() - 1) : gap;
-      joined.add(new Gap(first.from, Math.max(first.to, gap.to), gap.waitMillis));
-    }
-    return joined;
   }
 
   private static void keep(Gap gap, List<Gap> kept) {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the pauses in what workers have done. A gap between commits is one if it is long, or if no
  * worker ran for a part of it. A leader's reasons only name a pause. They never make or end one.
+ *
+ * <p>It also finds the outages, which are the gaps between acknowledgements. Nothing else parts two
+ * outages, and each is settled as a whole.
  */
 public final class PauseFinder {
   private static final long LONG_MILLIS = 5000;
@@ -82,31 +85,31 @@ public final class PauseFinder {
             || sight.hindrance != null
             || reasonFor(effort.offers().openGap(now), sinceLastCommit).isPresent();
     List<Gap> idle = stand ? effort.offers().gapsUntil(now) : effort.offers().gaps();
-    long through = settledThrough(recent, gaps, open);
+    List<Gap> silences = Gap.apart(effort.answers().gapsUntil(now));
+    long through = settledThrough(recent, gaps, silences, open);
     Stops settled = new Stops(new ArrayList<>(), new ArrayList<>());
     Stops later = new Stops(new ArrayList<>(), new ArrayList<>());
-    List<Gap> barren = new ArrayList<>();
+    List<Gap> stopped = new ArrayList<>();
     for (Gap gap : gaps) {
       boolean isOpen = gap.to() == now && gap.from() >= open.from();
       List<Pause> pauses = in(gap, idle, before, isOpen ? sight.hindrance : null, isOpen).toList();
       Stops into = gap.to() <= through ? settled : later;
       into.pauses.addAll(pauses);
       if (!pauses.isEmpty()) {
-        barren.add(gap);
+        stopped.add(gap);
       }
     }
-    effort.commits().gaps().stream()
-        .filter(gap -> gap.millis() >= Math.max(Spans.LEAST_GAP_MILLIS, turnsMillis + Tenth.MILLIS))
-        .forEach(barren::add);
-    long accounted = barren.stream().mapToLong(Gap::to).reduce(through, Math::max);
-    // Load may end before this is a pause. In less time, word of a commit may only be on its way.
-    Gap lasting = effort.commits().openGap(effort.waitsForTheStore().end());
-    if (lasting.millis() - lasting.waitMillis() >= IDLE_MILLIS + turnsMillis) {
-      barren.add(lasting);
-    }
-    for (Gap gap : Gap.joined(barren)) {
-      addOutages(gap.within(recent.settledMillis(), through), effort, settled);
-      addOutages(gap.within(through, gap.to()), effort, later);
+    long accounted =
+        stopped.stream()
+            .mapToLong(Gap::to)
+            .reduce(Math.max(through, effort.answers().end()), Math::max);
+    for (Gap out : outages(recent, stopped, accounted)) {
+      Stops into = out.to() <= through ? settled : later;
+      boolean withheld =
+          Stream.concat(settled.pauses.stream(), later.pauses.stream())
+              .filter(pause -> out.overlaps(pause.atMillis(), end(pause)))
+              .anyMatch(PauseFinder::wasOrdered);
+      into.outages.addAll(Causes.of(out, effort, out.to(), withheld));
     }
     later.outages.removeIf(one -> one.cause() != Outage.Cause.STORE && one.atMillis() >= accounted);
     long told = Math.min(sight.millis, effort.end() + IDLE_MILLIS);
@@ -123,16 +126,28 @@ public final class PauseFinder {
     return millis - Spans.LEAST_GAP_MILLIS - turnsMillis <= effort.commits().end();
   }
 
-  /** Only an acknowledgement parts two outages, wherever a slow commit may have been. */
-  private static void addOutages(Gap barren, Effort effort, Stops into) {
-    List<Gap> silent = effort.answers().gapsUntil(barren.to());
-    for (Gap out : Gap.apart(barren.parts(silent, Spans.LEAST_GAP_MILLIS))) {
-      boolean withheld =
-          into.pauses.stream()
-              .filter(pause -> pause.atMillis() < out.to() && out.from() < end(pause))
-              .anyMatch(PauseFinder::wasOrdered);
-      into.outages.addAll(Causes.of(out, effort, barren.to(), withheld));
-    }
+  /**
+   * The gaps between acknowledgements that are not settled, without those that a low rate leaves.
+   *
+   * @param stopped the gaps between commits that have a pause
+   * @param accounted the last gap is known to have lasted until then
+   */
+  private List<Gap> outages(Unsettled recent, List<Gap> stopped, long accounted) {
+    Spans answers = recent.effort().answers();
+    // Load may end before this is a pause. In less time, word of a commit may only be on its way.
+    Gap lasting = answers.openGap(recent.effort().waitsForTheStore().end());
+    boolean lasts = lasting.millis() - lasting.waitMillis() >= IDLE_MILLIS + turnsMillis;
+    long settled = recent.settledMillis();
+    return Gap.apart(answers.gapsUntil(lasts ? Math.max(accounted, lasting.to()) : accounted))
+        .stream()
+        .filter(
+            gap ->
+                gap.millis() >= turnsMillis + Tenth.MILLIS
+                    || stopped.stream().anyMatch(stop -> gap.overlaps(stop.from(), stop.to())))
+        // One that begins with a late acknowledgement leaves that time to the longer one before it.
+        .map(gap -> gap.isCutBy(settled) ? gap.within(settled, gap.to()) : gap)
+        .filter(gap -> gap.to() > settled && gap.millis() >= Spans.LEAST_GAP_MILLIS)
+        .toList();
   }
 
   /** Whether a leader held the load back for a reason of the harness's own. */
@@ -175,15 +190,17 @@ public final class PauseFinder {
   }
 
   /** The end of the last gap that is old enough, and that no later one can reach far into. */
-  private static long settledThrough(Unsettled recent, List<Gap> apart, Gap open) {
+  private static long settledThrough(
+      Unsettled recent, List<Gap> barren, List<Gap> silences, Gap open) {
     long latest = Math.min(open.to() - SETTLING_MILLIS, open.from() + Spans.LEAST_GAP_MILLIS);
-    return recent.effort().commits().gaps().stream()
+    Effort effort = recent.effort();
+    return Stream.concat(effort.commits().gaps().stream(), effort.answers().gaps().stream())
         .mapToLong(Gap::to)
         .filter(end -> end < latest)
         .filter(
             end ->
-                apart.stream()
-                    .noneMatch(gap -> gap.from() + Spans.LEAST_GAP_MILLIS < end && end < gap.to()))
+                Stream.concat(barren.stream(), silences.stream())
+                    .noneMatch(gap -> gap.isCutBy(end)))
         .reduce(recent.settledMillis(), Math::max);
   }
 

@@ -3,7 +3,8 @@ package io.ledgerwatch.harness.time;
 /**
  * The workers' effort for as long as late word may still change it. Any two merge.
  *
- * @param settledMillis the end of the last gap between commits that has been accounted for
+ * @param settledMillis the end of the last pause or outage, or other gap, that has been accounted
+ *     for
  * @param pausedMillis the length of all pauses until then
  */
 public record Unsettled(long settledMillis, long pausedMillis, Effort effort) {
@@ -12,11 +13,12 @@ public record Unsettled(long settledMillis, long pausedMillis, Effort effort) {
 
   public Unsettled {
     Spans commits = effort.commits().since(settledMillis);
-    long from = commits.all().get(0).to();
+    Spans answers = effort.answers().since(settledMillis).latest(MOST_SPANS);
+    long from = Math.min(commits.all().get(0).to(), answers.all().get(0).to());
     effort =
         new Effort(
             commits,
-            effort.answers().since(from).latest(MOST_SPANS),
+            answers,
             effort.offers().since(from).latest(MOST_SPANS),
             effort.tries().since(from).latest(MOST_SPANS),
             effort.loneTries().since(from).latest(MOST_SPANS),

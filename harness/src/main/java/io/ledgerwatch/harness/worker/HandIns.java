@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.log.IntentLog;
 import io.ledgerwatch.harness.log.Testimony;
+import io.ledgerwatch.harness.log.format.Stint;
 import io.ledgerwatch.wire.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,16 +43,16 @@ final class HandIns {
   }
 
   /** Hands in the replies of a stream that is over, if its closing fails. */
-  void unlessClosed(long stream, CompletableFuture<Void> closing) {
+  void unlessClosed(long stint, CompletableFuture<Void> closing) {
     pending++;
     loop.when(
         closing,
         (closed, failure) -> {
           pending--;
           if (failure == null) {
-            book.forget(stream);
+            book.forget(stint);
           } else {
-            handIn(stream);
+            handIn(Stint.streamOf(stint));
           }
         });
   }
@@ -61,14 +62,14 @@ final class HandIns {
 
     pending++;
     loop.when(
-        log.handIn(stream, known.told(), known.wholeBelow()),
+        log.handIn(known.stint(), known.told(), known.wholeBelow()),
         (taken, failure) -> {
           if (failure != null) {
             throw new IllegalStateException("the log refused replies", failure);
           }
           pending--;
 
-          book.forget(stream);
+          book.forget(known.stint());
         });
   }
 }

@@ -5,7 +5,7 @@ package io.ledgerwatch.harness.worker;
  *
  * @param percent of its time under load
  * @param logMillis with the next two, the steps of its mean round
- * @param abortedPercent of its attempts
+ * @param abortedPercent of its attempts that were answered while the store committed others
  */
 public record Holdup(
     Cause cause,
@@ -24,7 +24,9 @@ public record Holdup(
     /** As many attempts as are allowed are at the log or the store. */
     ANSWERS,
     /** No stream has a free receipt slot. */
-    SLOTS
+    SLOTS,
+    /** Its last round failed at the store or the log, or got no answer. */
+    OUTAGE
   }
 
   /** A sentence for a run that was short of load. */
@@ -33,10 +35,11 @@ public record Holdup(
         switch (cause) {
           case READERS -> "the auditors' reads of single rows to catch up";
           case SLOTS -> "a free receipt slot";
+          case OUTAGE -> "the store or the intent log to serve them again";
           default ->
               logMillis > readMillis + commitMillis ? "the intent log" : "the store's answers";
         };
-    return "Workers waited for %s for %d%% of the time. A round took %d ms in the intent log, %d ms to read and %d ms to commit, and %d%% of the attempts did not commit."
+    return "Workers waited for %s for %d%% of the time. A round took %d ms in the intent log, %d ms to read and %d ms to commit, and %d%% of the attempts aborted while the store was up."
         .formatted(what, percent, logMillis, readMillis, commitMillis, abortedPercent);
   }
 }

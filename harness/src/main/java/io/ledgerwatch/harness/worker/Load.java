@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.worker;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.ledgerwatch.audit.EpochRange;
+import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
@@ -78,9 +79,10 @@ public interface Load {
    * @param stopped whether it has had the order to stop
    * @param outlived an acknowledged commit that its log has had no quorum to record, if any
    * @param marks the last acknowledged commit of each stream; none while all goes well under load
-   * @param slotsBehind whether a slot keeps lacking a transfer that the store had acknowledged
+   * @param lacked a transfer that the store had acknowledged, and that its slot keeps lacking
    * @param awaitsAudit whether every stream waits for a slot whose receipt is not verified yet
    * @param readsNotJudged answers to this process that looked wrong, with no way to tell
+   * @param balancesLeftOut null if there are none
    * @param holdup null until it has stopped
    */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
@@ -94,9 +96,10 @@ public interface Load {
       boolean stopped,
       List<TransferId> outlived,
       List<Transfer> marks,
-      boolean slotsBehind,
+      @Nullable TransferId lacked,
       boolean awaitsAudit,
       long readsNotJudged,
+      ReadCounts.@Nullable LeftOut balancesLeftOut,
       @Nullable Holdup holdup) {
     /** A leader reads thousands a second, so what is empty is not sent, nor are all names. */
     public Status {
@@ -116,9 +119,10 @@ public interface Load {
           stopped,
           List.of(),
           List.of(),
-          slotsBehind,
+          lacked,
           awaitsAudit,
           readsNotJudged,
+          balancesLeftOut,
           holdup);
     }
   }

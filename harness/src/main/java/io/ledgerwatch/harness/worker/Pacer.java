@@ -69,6 +69,11 @@ final class Pacer {
   /** It also takes the turn of a round with chains, so that many of those come in between. */
   private static final int CHAINED_ROUNDS_FOR_A_RACE = 20;
 
+  /** A round that lost requests have broken is followed by one of so many times what it won. */
+  private static final int AFTER_A_BREAK = 4;
+
+  private static final int LEAST_AFTER_A_BREAK = 64;
+
   private final Limit limit;
 
   /** What was in flight as each open round began. Rounds end in about that order. */
@@ -94,6 +99,7 @@ final class Pacer {
   private long lastStoreNanos;
   private double recentAttempts = 1;
   private double recentCommits = 1;
+  private int longestChain = LARGEST_ROUND_OF_MANY;
   private int inFlight;
   private long commits;
 
@@ -189,7 +195,7 @@ final class Pacer {
 
   int roundSize() {
     double wanted = rate == 0 ? largestRound() : credit / expectedShare() - inFlight;
-    return (int) Math.max(1, Math.min(wanted, largestRound()));
+    return (int) Math.max(1, Math.min(wanted, Math.min(longestChain, largestRound())));
   }
 
   /**
@@ -247,6 +253,11 @@ final class Pacer {
       limit.grow(size, mostOwed());
     }
     limit.leapIfFar(begunWith.remove(), storeNanos);
+    // A lost request takes all that is chained to it along, so a longer round would only be slower.
+    longestChain =
+        chains && inDoubt > 0
+            ? Math.max(LEAST_AFTER_A_BREAK, AFTER_A_BREAK * won)
+            : Math.min(LARGEST_ROUND_OF_MANY, 2 * longestChain);
     if (chains && rate > 0) {
       // Each of the others needs a turn, after the round that it has in flight and will lose.
       long turns = otherNodes == 0 ? 0 : otherNodes + 1;

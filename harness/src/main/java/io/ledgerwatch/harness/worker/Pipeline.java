@@ -208,13 +208,14 @@ final class Pipeline {
       abandon(round);
       return;
     }
+    WorkerReads.Sent asked = reads.sending();
     loop.when(
         store.readLatest(keys),
         (read, failure) -> {
           health.read(failure);
           if (failure == null && read.size() == keys.length) {
             health.storeAnswered();
-            send(round, read, readAt);
+            send(round, asked, keys, read, readAt);
             reads.saw(keys, read);
           } else {
             health.refused();
@@ -226,9 +227,13 @@ final class Pipeline {
         });
   }
 
-  private void send(Round round, LatestRows read, long readAt) {
+  private void send(
+      Round round, WorkerReads.Sent asked, long[] keys, LatestRows read, long readAt) {
     Transactions batch = round.batch(read, slots, reads);
     int count = batch.size();
+    if (count == 0) {
+      reads.builtOn(asked, keys, read, batch, new Commits(0));
+    }
     if (count == 0 && round.lackedRows()) {
       // A store that has lost its rows answers at once, and more attempts would only fill the log.
       health.refused();
@@ -258,6 +263,7 @@ final class Pipeline {
             health.askedInVain();
           }
           health.acknowledged(sentAt, answers.join(), answeredAt.join());
+          reads.builtOn(asked, keys, read, batch, answers.join());
           reads.answered(batch, answers.join(), sentAt);
           finish(round, replies, readAt, sentAt);
         });
@@ -272,8 +278,8 @@ final class Pipeline {
   private void finish(Round round, List<StreamReplies> replies, long readAt, long sentAt) {
     logOutcomes(round, replies);
     acknowledged += round.committed();
-    spent.ended(round.size(), round.committed());
     long now = loop.nanoTime();
+    spent.ended(round.size() - round.inDoubt(), round.committed(), round.drawnAt(), now);
     boolean ofTrickle = trickling.remove(round);
     if (!ofTrickle) {
       pacer.finished(round.size(), round.committed(), round.inDoubt(), now - readAt, now);
@@ -290,6 +296,7 @@ final class Pipeline {
 
   private void abandon(Round round) {
     logOutcomes(round, writeDown(round, new Commits(0)));
+    spent.ended(0, 0, round.drawnAt(), loop.nanoTime());
     if (!trickling.remove(round)) {
       pacer.abandoned(round.size(), loop.nanoTime());
     }

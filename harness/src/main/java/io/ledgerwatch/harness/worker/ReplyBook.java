@@ -5,6 +5,7 @@ import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.log.Testimony;
+import io.ledgerwatch.harness.log.format.Stint;
 import io.ledgerwatch.wire.In;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +36,16 @@ public final class ReplyBook {
   /**
    * How far a stream has got.
    *
+   * @param stint a {@link Stint#id}
    * @param firm the log has every outcome below this sequence number on two disks
    * @param drawn the book lacks no reply that was heard below this sequence number; 0 if the file
    *     could not be trusted
    */
-  record Progress(long stream, long firm, long drawn) {}
+  record Progress(long stint, long firm, long drawn) {
+    long stream() {
+      return Stint.streamOf(stint);
+    }
+  }
 
   /** What the book has of one stream. The replies may begin before {@code firm}. */
   record Entry(Progress progress, List<StreamReplies> replies) {
@@ -68,7 +76,7 @@ public final class ReplyBook {
     this.disk = disk;
     if (!recover()) {
       for (Entry entry : List.copyOf(entries.values())) {
-        note(new Progress(entry.progress().stream(), entry.progress().firm(), 0));
+        note(new Progress(entry.progress().stint(), entry.progress().firm(), 0));
       }
     }
   }
@@ -87,8 +95,18 @@ public final class ReplyBook {
   }
 
   /** After a crash, only an entry can vouch that a stream was never drawn on. */
-  synchronized void opened(long stream) {
-    drew(List.of(entry(stream).progress()));
+  synchronized void opened(Progress start) {
+    Progress known = entry(start.stream()).progress();
+    drew(List.of(known.stint() == start.stint() ? known : start));
+  }
+
+  /** Those of a worker's streams of which the log may still lack something. */
+  synchronized Set<Long> busy(int worker) {
+    return entries.subMap(Streams.id(worker, 0), Streams.id(worker + 1, 0)).values().stream()
+        .map(Entry::progress)
+        .filter(progress -> progress.firm() != OVER)
+        .map(Progress::stream)
+        .collect(Collectors.toSet());
   }
 
   synchronized void drew(List<Progress> progress) {
@@ -124,12 +142,20 @@ public final class ReplyBook {
       }
     }
     told.sort(Comparator.comparingLong(Transfer::sequence));
-    return new Testimony(stream, told, entry.progress().drawn());
+    return new Testimony(entry.progress().stint(), told, entry.progress().drawn());
   }
 
-  /** Drops a stream of which the log has everything, but for its worker's latest mark. */
-  synchronized void forget(long stream) {
-    note(new Progress(stream, OVER, entry(stream).progress().drawn()));
+  /**
+   * Drops a stint of which the log has everything, but for its worker's latest mark. Only first
+   * stints come in the order of their ids, so a stream that has had more keeps its own mark.
+   */
+  synchronized void forget(long stint) {
+    long stream = Stint.streamOf(stint);
+    Entry known = entries.get(stream);
+    if (known == null || known.progress().stint() != stint) {
+      return;
+    }
+    note(new Progress(stint, OVER, known.progress().drawn()));
     int worker = Streams.worker(stream);
     Map<Long, Entry> latestFirst =
         entries
@@ -137,7 +163,8 @@ public final class ReplyBook {
             .subMap(Streams.id(worker, Streams.MAX_EPOCH), Streams.id(worker, 0));
     boolean marked = false;
     for (Entry entry : List.copyOf(latestFirst.values())) {
-      if (entry.progress().firm() == OVER && (marked || entry.mark() == null)) {
+      boolean outdone = marked && Stint.numberOf(entry.progress().stint()) == 0;
+      if (entry.progress().firm() == OVER && (outdone || entry.mark() == null)) {
         entries.remove(entry.progress().stream());
       }
       marked |= entry.mark() != null;
@@ -197,7 +224,10 @@ public final class ReplyBook {
   private void note(Progress progress) {
     List<StreamReplies> replies = entry(progress.stream()).replies();
     StreamReplies mark = entry(progress.stream()).mark();
-    replies.removeIf(old -> old.first() + old.size() <= progress.firm() && !old.equals(mark));
+    // An earlier stint's unrecorded intents had the sequence numbers that this one begins with.
+    long firm =
+        entry(progress.stream()).progress().stint() == progress.stint() ? progress.firm() : OVER;
+    replies.removeIf(old -> old.first() + old.size() <= firm && !old.equals(mark));
     entries.put(progress.stream(), new Entry(progress, replies));
   }
 

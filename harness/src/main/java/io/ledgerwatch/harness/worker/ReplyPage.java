@@ -20,7 +20,7 @@ record ReplyPage(String identity, List<ReplyBook.Progress> progress, List<Stream
   byte[] bytes() {
     Out body = new Out(64 + 3 * replies.stream().mapToInt(StreamReplies::size).sum());
     body.text(identity).unsigned(progress.size());
-    progress.forEach(one -> body.unsigned(one.stream()).unsigned(one.firm()).unsigned(one.drawn()));
+    progress.forEach(one -> body.unsigned(one.stint()).unsigned(one.firm()).unsigned(one.drawn()));
     body.unsigned(replies.size());
     replies.forEach(one -> one.write(body));
     byte[] bytes = body.toArray();

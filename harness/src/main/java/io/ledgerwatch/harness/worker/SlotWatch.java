@@ -2,6 +2,8 @@ package io.ledgerwatch.harness.worker;
 
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.wire.Loop;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +15,17 @@ import org.jspecify.annotations.Nullable;
 final class SlotWatch {
   private static final long PERSISTENT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private record Lack(long key, long reached, long since) {}
+  private record Lack(long key, long reached, long since) {
+    TransferId transfer() {
+      return new TransferId(Streams.ofSlotKey(key), reached - 1);
+    }
+  }
 
   private final Loop loop;
   private final Store store;
   private @Nullable Lack watched;
   private boolean reading;
-  private boolean behind;
+  private @Nullable TransferId lacked;
 
   SlotWatch(Loop loop, Store store) {
     this.loop = loop;
@@ -42,9 +48,9 @@ final class SlotWatch {
     return fenced < 0 || Receipt.isFenced(held, fenced);
   }
 
-  /** Whether a slot has lacked a commit in every read for a second or more. */
-  boolean isBehind() {
-    return behind;
+  /** A transfer that its slot has lacked in every read for a second or more, if there is one. */
+  @Nullable TransferId lacked() {
+    return lacked;
   }
 
   void tick() {
@@ -60,7 +66,7 @@ final class SlotWatch {
           reading = false;
           if (failure == null && read.size() == 1) {
             boolean lacks = Receipt.reached(Receipt.read(read.values(), 0)) < lack.reached();
-            behind = lacks && persistent;
+            lacked = lacks && persistent ? lack.transfer() : null;
             watched = lacks ? lack : null;
           }
         });

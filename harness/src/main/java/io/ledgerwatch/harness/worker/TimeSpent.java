@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.worker;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -18,21 +19,29 @@ final class TimeSpent {
     COMMIT
   }
 
+  /**
+   * A store that has committed nothing for so long as a round begins may be refusing everything.
+   */
+  private static final long UP_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Map<Holdup.Cause, Long> heldNanos = new EnumMap<>(Holdup.Cause.class);
   private final Map<Step, LongSummaryStatistics> stepNanos = new EnumMap<>(Step.class);
   private Holdup.Cause hold = Holdup.Cause.PAUSE;
   private long heldAt;
   private long attempts;
   private long commits;
+  private long committedAt;
+  private boolean failing;
 
   TimeSpent(long now) {
     heldAt = now;
+    committedAt = now - UP_NANOS;
   }
 
   /** Notes what the next round waits for from now on. */
   void heldBy(Holdup.Cause next, long now) {
     heldNanos.merge(hold, now - heldAt, Long::sum);
-    hold = next;
+    hold = failing && next != Holdup.Cause.PAUSE ? Holdup.Cause.OUTAGE : next;
     heldAt = now;
   }
 
@@ -40,15 +49,24 @@ final class TimeSpent {
     times(step).accept(nanos);
   }
 
-  /** Takes the attempts of a round that has ended, and how many of them committed. */
-  void ended(int size, int committed) {
-    attempts += size;
-    commits += committed;
+  /**
+   * Takes a round that has ended.
+   *
+   * @param answered its attempts with a definite outcome; none if the round was given up
+   */
+  void ended(int answered, int committed, long begunAt, long now) {
+    failing = answered == 0;
+    committedAt = committed > 0 ? now : committedAt;
+    if (begunAt - committedAt < UP_NANOS) {
+      attempts += answered;
+      commits += committed;
+    }
   }
 
   Holdup holdup() {
     Holdup.Cause longest =
-        Stream.of(Holdup.Cause.ANSWERS, Holdup.Cause.SLOTS, Holdup.Cause.READERS)
+        Stream.of(
+                Holdup.Cause.ANSWERS, Holdup.Cause.SLOTS, Holdup.Cause.READERS, Holdup.Cause.OUTAGE)
             .max(Comparator.comparingLong(this::nanos))
             .orElseThrow();
     long all =

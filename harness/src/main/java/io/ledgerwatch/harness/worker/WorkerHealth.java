@@ -8,6 +8,8 @@ import io.ledgerwatch.harness.time.Effort;
 import io.ledgerwatch.harness.time.RunTime;
 import io.ledgerwatch.harness.time.Tenths;
 import io.ledgerwatch.wire.Loop;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -29,11 +31,15 @@ final class WorkerHealth {
   /** Each status repeats so many, since statuses get lost, and so do leaders. */
   private static final int SPANS_TOLD = 8;
 
+  /** An acknowledgement that came between two moments of this process's clock. */
+  private record Answer(long earliest, long latest) {}
+
   private final Loop loop;
   private final RunTime time;
   private final StoreWait wait = new StoreWait();
   private final Tenths tenths = new Tenths();
   private final Histogram waitMicros = new Histogram(SIGNIFICANT_DIGITS);
+  private final List<Answer> undated = new ArrayList<>();
   private RunState.Waits waits = RunState.Waits.NONE;
   private long answeredAt;
   private long awakeAt;
@@ -58,6 +64,7 @@ final class WorkerHealth {
     long now = loop.nanoTime();
     orderedSince = now - orderedAt > UNLED_NANOS ? now : orderedSince;
     orderedAt = now;
+    dateAnswers();
   }
 
   /** Notes that the workers carry load now. */
@@ -126,24 +133,36 @@ final class WorkerHealth {
     for (int t = 0; t < answers.size(); t++) {
       if (answers.status(t).isCommitted() || answers.wasConfined(t)) {
         OptionalLong own = answers.heardAt(t);
-        long heard = time.at(own.orElse(answerAt));
-        if (heard / Tenth.MILLIS != noted) {
-          noted = heard / Tenth.MILLIS;
+        long heard = own.orElse(answerAt);
+        long tenth = time.at(heard) / Tenth.MILLIS;
+        if (tenth != noted) {
+          noted = tenth;
           boolean late = slept || (heldUp && own.isEmpty());
-          note(Effort.acknowledged(late ? time.at(sentAt) : heard, heard));
+          undated.add(new Answer(late ? sentAt : heard, heard));
         }
       }
     }
+    dateAnswers();
   }
 
-  /** Notes that a transfer with no reply has turned out to be committed. */
+  /** A restarted node's first word of the time may be old, and would date these in an outage. */
+  private void dateAnswers() {
+    if (time.isSettled()) {
+      undated.forEach(one -> note(Effort.acknowledged(time.at(one.earliest), time.at(one.latest))));
+      undated.clear();
+    }
+  }
+
+  /**
+   * Notes that a transfer with no reply has turned out to be committed. The store has not
+   * acknowledged it, so it ends neither an outage nor this node's wait.
+   */
   void settled(long drawnAt) {
     committed(drawnAt);
-    note(Effort.acknowledged(time.at(drawnAt), time.now()));
-    count(1);
+    tenths.committed(time.now(), 1);
   }
 
-  /** Counts commits, of the load or not. */
+  /** Counts acknowledged commits, of the load or not. */
   void count(int transfers) {
     wait.committed();
     tenths.committed(time.now(), transfers);

@@ -31,6 +31,9 @@ final class WorkerStream {
   private final long[] reached;
   private final long[] fenced;
 
+  /** Transfers below this sequence number are of earlier stints. */
+  private final long first;
+
   /** Two bits for each of the latest transfers: whether it has committed, and whether aborted. */
   private final BitSet outcomes = new BitSet();
 
@@ -50,7 +53,10 @@ final class WorkerStream {
     this.remembered = repeats ? Workload.MAX_BACK + slots : 0;
     this.keepsReceipts = keepsReceipts;
     this.taken = new boolean[slots];
-    this.reached = new long[slots];
+    this.reached = Arrays.copyOf(writer.start().reached(), slots);
+    first = writer.start().sequence();
+    nextSequence = first;
+    firm = first;
     this.fenced = new long[slots];
     Arrays.fill(fenced, -1);
   }
@@ -80,7 +86,7 @@ final class WorkerStream {
   }
 
   ReplyBook.Progress progress() {
-    return new ReplyBook.Progress(id(), firm, nextSequence);
+    return new ReplyBook.Progress(writer.start().stint(), firm, nextSequence);
   }
 
   long slotKey(long sequence) {
@@ -106,8 +112,11 @@ final class WorkerStream {
     return fenced[slot(sequence)];
   }
 
-  /** What is known of the original of an open repeat. */
+  /** What is known of the original of an open repeat. One of an earlier stint is not repeated. */
   Outcome outcome(long sequence) {
+    if (sequence < first) {
+      return Outcome.ABORTED;
+    }
     if (outcomes.get(bit(sequence))) {
       return Outcome.COMMITTED;
     }
@@ -120,7 +129,7 @@ final class WorkerStream {
 
   /** Whether the next slot holds a receipt that must be verified before it is overwritten. */
   boolean awaitsAudit() {
-    return keepsReceipts && reached(nextSequence) > writer.verified();
+    return keepsReceipts && Math.max(first, reached(nextSequence)) > writer.verified();
   }
 
   /** Takes the slot of the next intent. */

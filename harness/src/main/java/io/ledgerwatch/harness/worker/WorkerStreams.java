@@ -101,7 +101,7 @@ final class WorkerStreams {
   /** Gives a new stream to each worker that has none, or one that is sealed or stalled. */
   void replenish(StreamIds free) {
     ids = free;
-    // With one group there is nowhere else to go, and each new stream adds slots to the store.
+    // With one group there is nowhere else to go, and a further stream adds slots to the store.
     boolean canMove = spec.logGroups().size() > 1;
     for (Worker worker : workers) {
       WorkerStream stream = worker.stream;
@@ -148,7 +148,7 @@ final class WorkerStreams {
 
   private boolean tryClose(WorkerStream stream) {
     if (stream.canClose()) {
-      handIns.unlessClosed(stream.id(), stream.close());
+      handIns.unlessClosed(stream.progress().stint(), stream.close());
       return true;
     }
     return false;
@@ -172,7 +172,7 @@ final class WorkerStreams {
     worker.stream =
         new WorkerStream(
             writer, spec.slots(), spec.keepsReceipts(), spec.bank().terms().repeat() > 0);
-    book.opened(writer.stream());
+    book.opened(worker.stream.progress());
     opening.remove(worker.number);
     openMore();
   }

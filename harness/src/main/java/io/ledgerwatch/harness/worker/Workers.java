@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.worker;
 
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.EpochRange;
+import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.IntentLog;
@@ -29,6 +30,7 @@ public final class Workers implements Load {
   private final Loop loop;
   private final Store store;
   private final int ring;
+  private final ReplyBook book;
   private final HandIns handIns;
   private final WorkerStreams streams;
   private final Pacer pacer;
@@ -53,13 +55,13 @@ public final class Workers implements Load {
     this.loop = loop;
     this.store = store;
     ring = spec.slots();
-    ReplyBook book = ReplyBook.takeOver(disk);
+    book = ReplyBook.takeOver(disk);
     handIns = new HandIns(new Workload(spec.bank()), loop, log, book);
     streams = new WorkerStreams(spec, node, loop, log, book, handIns);
     pacer = new Pacer(spec, store.takesChains(), loop.nanoTime());
     health = new WorkerHealth(loop);
     slots = new SlotWatch(loop, store);
-    reads = new WorkerReads(spec, loop, store, suspicions);
+    reads = new WorkerReads(spec, node, loop, store, suspicions);
     pipeline = new Pipeline(spec, loop, store, streams, pacer, book, slots, reads, health);
     loop.every(TICK, this::tick);
     loop.every(TICK, pipeline::keepTrying);
@@ -90,7 +92,7 @@ public final class Workers implements Load {
     // Only a new order replaces a sealed stream: it may have been sealed because the run is over.
     EpochRange epochs = order.epochs();
     if (!stopped && epochs != null) {
-      streams.replenish(StreamIds.freeIn(store, epochs, ring));
+      streams.replenish(StreamIds.freeIn(store, epochs, ring, book::busy));
     }
     tick();
   }
@@ -112,9 +114,10 @@ public final class Workers implements Load {
         stopped,
         streams.unrecordedCommit().stream().toList(),
         stopped || handIns.arePending() ? handIns.marks() : List.of(),
-        slots.isBehind(),
+        slots.lacked(),
         streams.awaitAudit(),
         reads.notJudged(),
+        reads.leftOut().equals(ReadCounts.LeftOut.NONE) ? null : reads.leftOut(),
         stopped ? pipeline.timeSpent().holdup() : null);
   }
 
@@ -151,6 +154,7 @@ public final class Workers implements Load {
     }
     pipeline.advance();
     streams.closeRetired();
+    reads.tick(stopped && !streams.isClosing());
     hasReadBack |= stopped && !streams.isClosing() && !reads.isBusy();
   }
 

@@ -17,8 +17,8 @@ class ElectionTest {
     Election fifth = election(4);
     world.run(Duration.ofMillis(1100));
 
-    assertThat(first.takeOver(true, 0)).isTrue();
-    assertThat(fifth.takeOver(true, 0)).isFalse();
+    assertThat(first.takeOver(true, 0, true)).isTrue();
+    assertThat(fifth.takeOver(true, 0, true)).isFalse();
   }
 
   @Test
@@ -44,17 +44,42 @@ class ElectionTest {
   void nodeThatLedWhileCutOffYieldsWhenTheCutHeals() {
     Election cutOff = election(0);
     world.run(Duration.ofSeconds(3));
-    assertThat(cutOff.takeOver(false, 0)).isTrue();
+    assertThat(cutOff.takeOver(false, 0, true)).isTrue();
 
     assertThat(cutOff.hear(new LeadClaim(true, 1, 2), true, false)).isTrue();
     assertThat(cutOff.leading()).isFalse();
+  }
+
+  @Test
+  void atTheCloseEachChangeOfTheLeadEarnsABusyLeaderMoreTime() {
+    Election election = election(3);
+    election.closes(Duration.ofMinutes(1));
+    election.hear(new LeadClaim(true, 1, 0), true, false);
+    election.hear(new LeadClaim(true, 2, 1), true, false);
+    election.hear(new LeadClaim(true, 3, 2), true, false);
+    LeadClaim busy = new LeadClaim(false, 3, 2);
+
+    assertThat(takesOverWhileHearing(election, busy, false)).as("within 5 s").isFalse();
+    assertThat(takesOverWhileHearing(election, busy, false)).as("within 10 s").isTrue();
+  }
+
+  @Test
+  void aLeaderThatIsGoneEarnsNoTimeAtTheClose() {
+    Election election = election(0);
+    election.closes(Duration.ofMinutes(1));
+    election.hear(new LeadClaim(true, 1, 1), true, false);
+    election.hear(new LeadClaim(true, 2, 2), true, false);
+    world.run(Duration.ofMillis(1100));
+
+    assertThat(election.takeOver(true, 0, true)).isFalse();
+    assertThat(election.takeOver(true, 0, false)).isTrue();
   }
 
   private boolean takesOverWhileHearing(Election election, LeadClaim claim, boolean unseat) {
     for (int step = 0; step < 50 && !election.leading(); step++) {
       election.hear(claim, true, unseat);
       world.run(STEP);
-      election.takeOver(true, 0);
+      election.takeOver(true, 0, true);
     }
     return election.leading();
   }

@@ -32,7 +32,7 @@ class HeardAuditorsTest {
   HeardAuditorsTest() {
     LeaderUpdate.Reply reply =
         new LeaderUpdate.Reply(
-            Facts.NONE, Facts.Digest.NONE, null, 0, Map.of(), Map.of(), List.of(), 0);
+            Facts.NONE, Facts.Digest.NONE, null, null, 0, Map.of(), Map.of(), List.of(), 0);
     other.serve(
         LeaderUpdate.METHOD,
         (from, body) -> CompletableFuture.completedFuture(new Out().json(reply)));

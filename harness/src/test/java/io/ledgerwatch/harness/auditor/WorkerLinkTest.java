@@ -78,7 +78,7 @@ class WorkerLinkTest {
             new WorkerLink.Answer(
                 new Load.Order(Load.Mode.RUN, 10),
                 null,
-                new SuspicionBook.Moment(0, Map.of()),
+                new SuspicionBook.Moment(0, 0, Map.of()),
                 readersBehind));
   }
 }

@@ -69,6 +69,18 @@ class DispatcherTest {
   }
 
   @Test
+  void aScanOfUnknownLengthIsGivenLongerBeforeAnotherAuditorRepeatsIt() {
+    world.node(FIRST).pause();
+    CompletableFuture<Dispatcher.Answer> answer =
+        dispatcher.send(
+            new Dispatcher.Call(WORK, Out::new, "kind", 0, 0, 0, null, null, false, true));
+    world.run(Duration.ofSeconds(29));
+
+    assertThat(asked).isEmpty();
+    assertThat(await(answer, 15).node()).isEqualTo(SECOND);
+  }
+
+  @Test
   void aLostCallForOneFeedGoesToItsReaderAgainAndToNoOther() {
     world.cut("leader", SECOND);
     CompletableFuture<Dispatcher.Answer> answer = send(null, true);
@@ -96,7 +108,7 @@ class DispatcherTest {
   private CompletableFuture<Dispatcher.Answer> send(String holder, boolean alone) {
     return dispatcher.send(
         new Dispatcher.Call(
-            WORK, Out::new, "kind", 0, 0, 0, holder, alone ? "primary" : null, false));
+            WORK, Out::new, "kind", 0, 0, 0, holder, alone ? "primary" : null, false, false));
   }
 
   private <T> T await(CompletableFuture<T> future, int simulatedSeconds) {

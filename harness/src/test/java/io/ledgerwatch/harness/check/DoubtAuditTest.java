@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A worker meant to take account 1 from 997 to 998, and has read 997 beside its receipt. */
@@ -47,6 +48,7 @@ class DoubtAuditTest {
   private final Changes peers = new Changes(4);
   private final Changes earlier = new Changes(4);
   private KeptPast inherited = KeptPast.NONE;
+  private List<WrongReads.Row> further = List.of();
   private boolean mayBeStale;
   private boolean usual = true;
   private boolean copyAnswers = true;
@@ -202,6 +204,18 @@ class DoubtAuditTest {
   }
 
   @Test
+  void aDoubtOfSeveralBalancesStaysOpenForThoseThatHistoryLacks() {
+    mayBeStale = true;
+    WrongReads.Row madeUp = new WrongReads.Row(WrongReads.How.NOT_IN_HISTORY, 1, 0, "5", "998");
+    further = List.of(madeUp);
+    change(5, 1, "997", "998");
+
+    assertThat(open())
+        .singleElement()
+        .matches(one -> one.stage() instanceof ReadDoubt left && left.read().equals(madeUp));
+  }
+
+  @Test
   void itStaysOpenWhileThatHistoryCannotBeRead() {
     mayBeStale = true;
     copyAnswers = false;
@@ -246,7 +260,8 @@ class DoubtAuditTest {
 
   private ReadDoubt ofAStaleRead(Heartbeat shown) {
     WrongReads.Row row = new WrongReads.Row(WrongReads.How.NOT_IN_HISTORY, 1, 0, "997", "998");
-    return new ReadDoubt(WrongReads.one("a", row), shown, shown, null, usual, true, null);
+    return new ReadDoubt(WrongReads.one("a", row), shown, shown, null, usual, true, null)
+        .ofRows(Stream.concat(Stream.of(row), further.stream()).toList());
   }
 
   private boolean isFiled() {

@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.facts;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
@@ -30,6 +31,7 @@ import io.ledgerwatch.wire.Json;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -89,6 +91,26 @@ class FactsTest {
     Facts late = Facts.of(Phase.LOAD, clock.at(60_000, 0));
     assertThat(List.of(merge(ended, late), merge(late, ended)))
         .allMatch(both -> both.clock().elapsedMillis() == 15_000);
+  }
+
+  @Test
+  void aDigestTakesInWhatAnotherHasBeyondIt() {
+    Facts.Digest some = new Facts.Digest(5, 1, Set.of(1L, 2L));
+    Facts.Digest more = new Facts.Digest(5, 1, Set.of(1L, 2L, 3L));
+
+    assertThat(more.less(some)).containsExactly(3L);
+    assertThat(some.and(Set.of(3L))).isEqualTo(more);
+  }
+
+  @Test
+  void sizesAreInKilobytesAndLeaveOutWhatIsSmall() {
+    Facts chain = Facts.of(night(3000).part(Chain.NONE));
+
+    assertThat(merge(chain, Witnesses.counted(1)).sizes())
+        .containsOnlyKeys("Chain")
+        .allSatisfy(
+            (kind, kilobytes) ->
+                assertThat(kilobytes).isCloseTo(size(chain) / 1024L, withinPercentage(2)));
   }
 
   @Test

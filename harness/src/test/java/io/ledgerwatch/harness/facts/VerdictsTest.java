@@ -27,6 +27,8 @@ import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.log.Testimony;
+import io.ledgerwatch.harness.log.format.Closure;
+import io.ledgerwatch.harness.log.format.Unheard;
 import io.ledgerwatch.harness.reads.Reading;
 import io.ledgerwatch.wire.Json;
 import java.time.Duration;
@@ -36,6 +38,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -170,8 +173,14 @@ class VerdictsTest {
             .toList();
     Witnesses all = Witnesses.NONE.merge(Witnesses.told(held, List.of()).part(Witnesses.NONE));
 
-    assertThat(held).allMatch(all::mayHaveOutlived);
-    assertThat(all.mayHaveOutlived(new TransferId(Streams.id(0, 2), 7))).isFalse();
+    Predicate<Unheard> outlived = all.mayHaveOutlived();
+    assertThat(held).map(VerdictsTest::settled).allMatch(outlived);
+    assertThat(outlived).rejects(settled(new TransferId(Streams.id(0, 2), 7)));
+  }
+
+  private static Unheard settled(TransferId id) {
+    Transfer transfer = new Transfer(id.stream(), id.sequence(), 0, 1, 1, Outcome.ABORTED, 0, true);
+    return Unheard.of(Closure.of(id.stream(), 1000, List.of(transfer)));
   }
 
   @Test

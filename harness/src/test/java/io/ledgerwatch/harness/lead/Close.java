@@ -25,6 +25,7 @@ import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.harness.log.IntentLogKeeper;
 import io.ledgerwatch.harness.log.format.Closure;
+import io.ledgerwatch.harness.log.format.Unheard;
 import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.engine.World;
@@ -187,9 +188,10 @@ final class Close implements IntentLogKeeper, FactKeeper.Shelf {
               stopped,
               List.of(),
               List.of(),
-              false,
+              null,
               false,
               0,
+              null,
               holdup));
     }
     if (polling) {
@@ -218,7 +220,17 @@ final class Close implements IntentLogKeeper, FactKeeper.Shelf {
   public CompletableFuture<LogStatus> status() {
     return CompletableFuture.completedFuture(
         new LogStatus(
-            whole, counts, Map.of(), openStreams, 0, 0, ends, unheard, answered, losses, disputes));
+            whole,
+            counts,
+            Map.of(),
+            openStreams,
+            0,
+            0,
+            ends,
+            unheard.stream().map(Unheard::of).toList(),
+            answered,
+            losses,
+            disputes));
   }
 
   @Override

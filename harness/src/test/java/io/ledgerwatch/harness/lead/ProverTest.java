@@ -88,7 +88,7 @@ class ProverTest {
 
     assertThat(close.finish(1).orElseThrow().reasons())
         .singleElement()
-        .satisfies(reason -> assertThat(reason.text()).contains(text));
+        .satisfies(reason -> assertThat(reason.text()).contains(text).doesNotContain("accounts"));
   }
 
   static Stream<Object[]> gaps() {

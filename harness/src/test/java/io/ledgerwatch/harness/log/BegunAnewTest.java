@@ -18,7 +18,7 @@ class BegunAnewTest {
     rig.commit(first, 3);
     if (retired) {
       first.close();
-      rig.verifyFor(12);
+      rig.retireClosed();
     }
     rig.run(1);
     rig.kill("log-3", Rig.WORKER);

@@ -50,7 +50,9 @@ class ForgottenIdTest {
             });
 
     StreamWriter writer =
-        rig.await(rig.startWorker(Rig.WORKER).open(0, StreamIds.freeIn(store, EpochRange.ALL, 64)));
+        rig.await(
+            rig.startWorker(Rig.WORKER)
+                .open(0, StreamIds.freeIn(store, EpochRange.ALL, 64, StreamIds.ANY.busy())));
 
     assertThat(asked).hasSize(2);
     assertThat(writer.stream()).isGreaterThan(asked.get(0));
@@ -70,7 +72,16 @@ class ForgottenIdTest {
       EpochRange epochs =
           Objects.requireNonNull(RunEpochs.of(store, remembering(ids), EpochRange.ALL));
       long stream =
-          rig.await(rig.log.open(0, new StreamIds(epochs, StreamIds.ANY.isUsed()))).stream();
+          rig
+              .await(
+                  rig.log.open(
+                      0,
+                      new StreamIds(
+                          epochs,
+                          StreamIds.ANY.isUsed(),
+                          StreamIds.ANY.busy(),
+                          StreamIds.ANY.rings())))
+              .stream();
       assertThat(ids).doesNotContain(stream);
       ids.add(stream);
     }

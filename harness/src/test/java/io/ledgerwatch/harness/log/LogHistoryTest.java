@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Outcome;
+import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.FolderId;
 import io.ledgerwatch.harness.log.disk.FileDisk;
@@ -62,7 +63,7 @@ class LogHistoryTest {
     rig.kill("log-1", Rig.WORKER);
     rig.tend(4);
     if (!returns.equals("soon")) {
-      rig.verifyFor(12);
+      rig.retireClosed();
     }
     if (!returns.equals("never")) {
       rig.start("log-1");
@@ -74,6 +75,23 @@ class LogHistoryTest {
     LogHistory.read(folders(rig), read::add);
     assertThat(read).hasSize((int) counts.recorded());
     assertThat(read).filteredOn(one -> one.outcome() == Outcome.COMMITTED).hasSize(5);
+  }
+
+  @Test
+  void givesEachTransferOfSeveralStintsOnceAndNoneThatANodeRefused() throws IOException {
+    rig.commit(writer, 5);
+    Transfer untold = rig.commitUntold(writer);
+    rig.await(rig.keeper.settle(true));
+    writer.intent(new Receipt(6, 7, 8, 9));
+    rig.log.handIn(writer.stream(), List.of(), 7);
+    rig.verifyFor(2);
+    StreamWriter next = rig.open();
+    assertThat(next.stream()).isEqualTo(writer.stream());
+    rig.commit(next, 5);
+
+    LogHistory.read(folders(rig), read::add);
+    rig.store.set(5, Rig.as(untold, Outcome.COMMITTED, 6, true));
+    assertThat(read).isEqualTo(rig.store);
   }
 
   @Test
@@ -240,7 +258,7 @@ class LogHistoryTest {
     assertThat(new FileDisk(copy).isStamped()).isFalse();
   }
 
-  /** For long enough that a closed stream is retired. */
+  /** For long enough that segments are trimmed. */
   private static void commitAndVerify(Rig rig, StreamWriter writer) {
     for (int round = 0; round < 30; round++) {
       rig.commit(writer, 2);

@@ -126,6 +126,7 @@ class LostTest {
   void theLossOfEverythingIsExactWithNoRecordsLeft() {
     rig.commit(writer, 30);
     writer.close();
+    rig.retireClosed();
     rig.commitAndVerify(rig.open(), 40);
     assertThat(rig.page().streams()).as("the first stream is retired").hasSize(1);
 
@@ -142,10 +143,7 @@ class LostTest {
     rig.disks.values().forEach(disk -> disk.keep(1000));
     rig.commit(writer, 5);
     writer.close();
-    for (int round = 0; round < 24; round++) {
-      rig.verify();
-      rig.run(0.5);
-    }
+    rig.retireClosed();
     assertThat(rig.page().streams()).isEmpty();
     rig.commitAndVerify(rig.open(), 5);
 

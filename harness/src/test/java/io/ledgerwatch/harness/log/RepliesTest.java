@@ -8,7 +8,7 @@ import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
-import io.ledgerwatch.harness.log.format.Closure;
+import io.ledgerwatch.harness.log.format.Unheard;
 import io.ledgerwatch.harness.log.writer.QuorumLog;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +33,7 @@ class RepliesTest {
   void aReplyDisputesItsSettlementLongAfterTheStreamRetiredAndEveryDiskWasReplaced() {
     rig.kill(Rig.WORKER);
     rig.store.remove(told);
-    rig.verifyFor(15);
+    rig.retireClosed();
     assertThat(rig.page().streams()).isEmpty();
     for (String node : rig.spec.logGroups().get(0)) {
       rig.wipe(node);
@@ -119,13 +119,13 @@ class RepliesTest {
   void anExcuseOutlivesItsLeader() {
     rig.kill(Rig.WORKER);
     rig.tend(3);
-    assertThat(rig.status().unheard()).extracting(Closure::excused).containsExactly(false);
+    assertThat(rig.status().unheard()).extracting(Unheard::excused).containsExactly(false);
 
     rig.keeper.excuse(List.of(writer.stream()));
     rig.run(0.1);
     rig.replaceKeeper();
 
-    assertThat(rig.status().unheard()).extracting(Closure::excused).containsExactly(true);
+    assertThat(rig.status().unheard()).extracting(Unheard::excused).containsExactly(true);
   }
 
   @Test

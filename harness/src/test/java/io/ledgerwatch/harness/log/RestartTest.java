@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Counts;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -131,6 +132,28 @@ class RestartTest {
     rig.kill("log-3", Rig.WORKER);
     rig.start("log-1");
     assertThat(rig.status().counts()).isEqualTo(new Counts(15, 0, 0, 0));
+  }
+
+  @Test
+  void aTornTailIsNotLeftInASegmentThatARestartFindsFull() {
+    rig.disks.get("log-1").keep(1000);
+    while (rig.disks.get("log-1").read(1).length < 2000) {
+      writer.keepAlive();
+      rig.run(0.1);
+    }
+    rig.kill("log-1");
+    Map<Long, byte[]> disk = new HashMap<>(rig.disks.get("log-1").backup());
+    assertThat(disk).containsOnlyKeys(1L);
+    disk.put(1L, Arrays.copyOf(disk.get(1L), disk.get(1L).length + 20));
+    rig.disks.get("log-1").rollBack(disk);
+    rig.start("log-1");
+    rig.commit(writer, 1);
+    rig.run(1);
+
+    rig.kill("log-3");
+    rig.wipe("log-2");
+    rig.start("log-1");
+    assertThat(rig.status().losses()).isEmpty();
   }
 
   @Test

@@ -10,7 +10,7 @@ import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.RunSpec;
-import io.ledgerwatch.harness.log.format.Closure;
+import io.ledgerwatch.harness.log.format.Unheard;
 import io.ledgerwatch.harness.log.node.LogNode;
 import io.ledgerwatch.harness.log.reader.LogKeeper;
 import io.ledgerwatch.harness.log.writer.QuorumLog;
@@ -178,7 +178,7 @@ final class Rig {
         all.unanswered(),
         all.unanswered(),
         Map.of(),
-        all.unheard().stream().filter(closure -> !closure.unheard().isEmpty()).toList(),
+        all.unheard().stream().filter(one -> !one.transfers().isEmpty()).toList(),
         Set.of(),
         all.losses(),
         all.disputes());
@@ -186,7 +186,7 @@ final class Rig {
 
   /** The streams with settlements for which no reply was handed in. */
   List<Long> awaited() {
-    return summary().unheard().stream().map(Closure::stream).toList();
+    return summary().unheard().stream().map(Unheard::stream).toList();
   }
 
   /** The log status of a whole log with nothing open, awaited or wrong. */
@@ -229,6 +229,14 @@ final class Rig {
       verify();
       tend(0.5);
     }
+  }
+
+  /** Verifies all, and lets every closed stream retire, as one does that never comes to rest. */
+  void retireClosed() {
+    verifyFor(4);
+    spec.logGroups()
+        .forEach(group -> group.forEach(node -> Spending.spendClosed(world.node(AUDITOR), node)));
+    verifyFor(12);
   }
 
   /** Commits 30 transfers in each of some rounds of half a second. */

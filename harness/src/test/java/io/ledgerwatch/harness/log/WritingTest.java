@@ -203,7 +203,7 @@ class WritingTest {
       rig.assertEqualsStore(rig.outcomes(writer));
       rig.verify();
     }
-    rig.tend(12);
+    rig.retireClosed();
     assertThat(rig.page().streams()).isEmpty();
     assertThat(rig.disks.get("log-1").segments()).hasSizeLessThanOrEqualTo(3);
 

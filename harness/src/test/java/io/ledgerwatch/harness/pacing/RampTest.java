@@ -51,7 +51,7 @@ class RampTest {
     lead(RATE, 1500, 0, Pace.NONE);
     run(30, 3 * RATE);
     run(underTheOldLeader, 0);
-    lead(RATE, 1500, 0, throttle.pace(0));
+    lead(RATE, 1500, 0, throttle.pace(0, 0));
     run(underTheNew, 0);
     run(13 - underTheOldLeader - underTheNew, 2 * RATE);
 
@@ -64,7 +64,7 @@ class RampTest {
   void aNewLeaderFindsOutThatTheAuditNoLongerCarriesThePlan() {
     lead(RATE, 500, 0, Pace.NONE);
     run(30, 3 * RATE);
-    lead(RATE, 500, 0, throttle.pace(0));
+    lead(RATE, 500, 0, throttle.pace(0, 0));
     run(20, RATE / 2.0);
 
     assertThat(run(30, RATE / 2.0)).isBetween(0.4 * RATE, 0.6 * RATE);

@@ -29,8 +29,8 @@ class ReadPaceTest {
 
     assertThat(run(120, 18_000, true)).isBetween(14_000.0, 18_000.0);
     assertThat(longestBehindMillis).isLessThan(5000);
-    assertThat(throttle.pace(0).setBy()).isEqualTo(Pace.Setter.AUDIT);
-    assertThat(throttle.pace(0).slowestStage()).isEqualTo("reads of single rows");
+    assertThat(throttle.pace(0, 0).setBy()).isEqualTo(Pace.Setter.AUDIT);
+    assertThat(throttle.pace(0, 0).slowestStage()).isEqualTo("reads of single rows");
     run(40, STORE_RATE, true);
     assertThat(run(10, STORE_RATE, true)).as("once they keep up").isGreaterThan(0.99 * STORE_RATE);
   }

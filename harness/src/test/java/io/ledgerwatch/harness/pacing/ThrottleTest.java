@@ -30,7 +30,7 @@ class ThrottleTest {
 
     assertThat(run(throttle, 30, 15_000, 0)).isBetween(13_500.0, 16_500.0);
     assertThat(lagSeconds()).isLessThan(7);
-    assertThat(throttle.pace(0).setBy()).isEqualTo(Pace.Setter.STORE);
+    assertThat(throttle.pace(0, 0).setBy()).isEqualTo(Pace.Setter.STORE);
   }
 
   @Test
@@ -39,7 +39,7 @@ class ThrottleTest {
     run(throttle, 20, STORE_RATE, 0);
 
     assertThat(run(throttle, 30, 5000, 0)).isGreaterThan(9900);
-    assertThat(throttle.pace(0).setBy()).isEqualTo(Pace.Setter.PLAN);
+    assertThat(throttle.pace(0, 0).setBy()).isEqualTo(Pace.Setter.PLAN);
   }
 
   @Test
@@ -53,6 +53,15 @@ class ThrottleTest {
   @Test
   void theSlowStartIsMadeUp() {
     assertThat(run(throttle(8000), 20, STORE_RATE, 0)).isBetween(7900.0, 8100.0);
+  }
+
+  @Test
+  void andIsNotPutDownToTheStore() {
+    Throttle throttle = throttle(25_000);
+    run(throttle, 2, STORE_RATE, 0);
+
+    assertThat(throttle.rate()).isLessThan(20_000);
+    assertThat(throttle.pace(0, 0).setBy()).isEqualTo(Pace.Setter.AUDIT);
   }
 
   private static Throttle throttle(long rate) {

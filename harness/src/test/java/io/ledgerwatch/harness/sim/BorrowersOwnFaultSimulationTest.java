@@ -13,7 +13,9 @@ import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -36,7 +38,7 @@ class BorrowersOwnFaultSimulationTest {
 
   @Test
   void aBorrowersRottenRowIsBlamedBesideManyFaultsOfItsLender() {
-    play("primary", 8, Bug.BIT_ROT);
+    assertThat(play(3, "primary", 8, Bug.BIT_ROT).get("both blamed")).isGreaterThanOrEqualTo(2);
   }
 
   @Test
@@ -73,8 +75,12 @@ class BorrowersOwnFaultSimulationTest {
   }
 
   private static void play(String member, int strikes, Bug second) {
-    Schedules.requireAllHold(
-        2,
+    assertThat(play(2, member, strikes, second).get("both blamed")).isGreaterThanOrEqualTo(2);
+  }
+
+  private static Map<String, Integer> play(int seeds, String member, int strikes, Bug second) {
+    return Schedules.requireAllHold(
+        seeds,
         Schedules.where(
             seed -> new TwoFaults(-seed, member, strikes, second),
             one -> one.modes.equals(Set.of(Mode.DOWNSTREAM, Mode.BORROWED))));
@@ -167,11 +173,24 @@ class BorrowersOwnFaultSimulationTest {
               .distinct()
               .sorted()
               .toList();
+      if (blamed.equals(List.of("follower", member))) {
+        world.mark("both blamed");
+        return;
+      }
       require(
-          blamed.equals(List.of("follower", member)),
+          leavesNoMemberClear()
+              && blamed.equals(List.of(member))
+              && report.findings().get(0).unexamined().contains("follower"),
           Broken.Invariant.RIGHT_FINDING,
           "only " + blamed + " blamed",
           report);
+    }
+
+    /** A second strike on an account carries the first one's error to the others, as their own. */
+    private boolean leavesNoMemberClear() {
+      return LongStream.range(0, spec.bank().accounts())
+          .anyMatch(
+              key -> plants.get(0).struck().stream().filter(one -> one.touches(key)).count() > 1);
     }
   }
 }

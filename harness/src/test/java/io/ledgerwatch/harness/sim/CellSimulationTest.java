@@ -99,19 +99,53 @@ class CellSimulationTest {
   @KnownIssue(
       value = "a loss is called a lower bound, though only one log node has restarted",
       failsWith = "the count is called exact")
-  void aLossIsCountedExactlyAfterOneLogNodeWasCutOffAndToreAWrite() {
-    Schedules.requireStillHold(
-        seed ->
-            new LossInCells(seed) {
-              @Override
-              public void judge(RunState report) {
-                super.judge(report);
-                assertThat(report.findings().get(0).lost().exact())
-                    .as("the count is called exact")
-                    .isTrue();
-              }
-            },
-        7);
+  void aLossIsCountedExactlyAfterOnlyOneLogNodeRestarted() {
+    Schedules.requireAllHold(2, Schedules.withNoMode(RestartAndLoss::new));
+  }
+
+  /** Dead workers' streams are closed when one log node has restarted, and another is cut off. */
+  private static final class RestartAndLoss extends LossInCells {
+    RestartAndLoss(long seed) {
+      super(seed);
+      troubled = false;
+    }
+
+    @Override
+    public void plan() {
+      underLoad(
+          1000,
+          2000,
+          () -> {
+            spec.workerNodes().forEach(node -> restart(node, 6000));
+            restart("log-4", 100);
+            after(600, () -> world.isolate("log-5", true));
+            after(6000, () -> world.isolate("log-5", false));
+          });
+      underLoad(
+          6000,
+          7000,
+          () -> {
+            long last = cluster.version();
+            after(400, () -> goBack("back by a little", last));
+          });
+    }
+
+    private void restart(String node, long millis) {
+      world.node(node).kill();
+      after(millis, () -> boot(node));
+    }
+
+    private void after(long millis, Runnable step) {
+      world.after(millis * World.MILLISECOND, step);
+    }
+
+    @Override
+    public void judge(RunState report) {
+      super.judge(report);
+      assertThat(report.findings())
+          .as("the count is called exact")
+          .allMatch(finding -> finding.lost().exact());
+    }
   }
 
   private static class LossInCells extends LossSchedule {

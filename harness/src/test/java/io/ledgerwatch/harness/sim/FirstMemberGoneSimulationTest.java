@@ -19,6 +19,7 @@ import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Commit;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
+import io.ledgerwatch.harness.sim.store.SimCopy;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -66,17 +67,18 @@ class FirstMemberGoneSimulationTest {
   }
 
   @Test
-  void withoutThatPromiseTheRowMayHaveHadItsNewBalanceAlready() {
+  void withoutThatPromiseOnlyItsNextWriteShowsThatTheRowDidNotHaveItsNewBalanceAlready() {
     assertThat(
             Schedules.requireAllHold(
-                1, Schedules.withNoMode(seed -> new GoneAfterATear(seed, false))))
-        .containsKey("bounded");
+                3, Schedules.withNoMode(seed -> new GoneAfterATear(seed, false))))
+        .containsKeys("named", "bounded");
   }
 
   /** It goes when it is asked what it held in the row that it did not write. */
   private static final class GoneAfterATear extends BugSchedule {
     private final Plant plant = new Plant(Bug.TORN_REPLICATION, "primary", 1);
     private final boolean promised;
+    private boolean writtenAgain;
 
     GoneAfterATear(long seed, boolean promised) {
       super(seed);
@@ -109,7 +111,9 @@ class FirstMemberGoneSimulationTest {
               && range.equals(KeyRange.single(range.from()))
               && spec.bank().keys().contains(range.from())
               && plant.hasStruck()) {
-            cluster.copy(copy).goDown(FOR_GOOD);
+            SimCopy torn = cluster.copy(copy);
+            writtenAgain = torn.changes(range, version, torn.newest()).size() > 0;
+            torn.goDown(FOR_GOOD);
             world.mark("gone");
           }
           return super.scan(copy, version, range, pages);
@@ -126,7 +130,9 @@ class FirstMemberGoneSimulationTest {
       require(
           world.markers().containsKey("gone")
               && entry.copies().equals(List.of("primary"))
-              && (named ? entry.firstBadCommit() == bad : entry.badAt() >= bad),
+              && (named
+                  ? entry.firstBadCommit() == bad && (promised || writtenAgain)
+                  : entry.badAt() == bad && entry.summary().contains("is the suspect")),
           Invariant.RIGHT_FINDING,
           plant.toString(),
           report);

@@ -12,6 +12,7 @@ import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.schedule.LogSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
+import io.ledgerwatch.harness.sim.schedule.StintSchedule;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,12 @@ class LogSimulationTest {
             "write to a full disk",
             "old disk",
             "empty disk");
+  }
+
+  @Test
+  void everyInvariantHoldsWhileStreamsAreTakenUpAgain() {
+    assertThat(Schedules.requireAllHold(300, StintSchedule::new))
+        .containsKeys("stream resumed", "streams retired", "old disk", "empty disk", "exact loss");
   }
 
   @Test

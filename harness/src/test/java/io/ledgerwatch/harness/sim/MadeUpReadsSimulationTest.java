@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,11 @@ class MadeUpReadsSimulationTest {
   @Test
   void aFreshBalanceIsHeldAgainstHistory() {
     playWithWrongBalances(Told.IN_FRESH_READS);
+  }
+
+  @Test
+  void soIsASingleOne() {
+    Schedules.requireAllHold(6, ToldOnce::new);
   }
 
   @Test
@@ -147,7 +153,6 @@ class MadeUpReadsSimulationTest {
         3);
   }
 
-  /** Workers' reads are only sampled, so a balance that is wrong for 0.6 s is often not met. */
   @Test
   void aBalanceThatIsMadeUpForTwoSecondsIsFoundThoughTheAuditorsHurryAndTheirLeaderDies() {
     Schedules.requireAllHold(
@@ -191,6 +196,23 @@ class MadeUpReadsSimulationTest {
 
   private static void play(Told where, Lie lie) {
     Schedules.requireAllHold(2, seed -> new Lying(seed, where, lie));
+  }
+
+  /** One read of one worker has one wrong balance. */
+  private static class ToldOnce extends Lying {
+    ToldOnce(long seed) {
+      this(seed, new AtomicBoolean());
+    }
+
+    private ToldOnce(long seed, AtomicBoolean told) {
+      super(
+          seed,
+          Told.IN_FRESH_READS,
+          (key, value) ->
+              Text.isAccount(key) && !told.getAndSet(true)
+                  ? "" + (Long.parseLong(value) + 777)
+                  : value);
+    }
   }
 
   /** The first member, beside whose reads the workers' are sampled, lists no changes. */

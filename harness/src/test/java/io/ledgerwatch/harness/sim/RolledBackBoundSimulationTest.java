@@ -77,21 +77,25 @@ class RolledBackBoundSimulationTest {
               copy ->
                   inner
                       .open(copy)
-                      .thenApply(
-                          open ->
-                              copy.equals(name)
-                                  ? new Scanned(open, LateDamage.this::damage)
-                                  : open));
+                      .thenApply(open -> copy.equals(name) ? damagedByItsScan(open) : open));
         }
       };
     }
 
-    private void damage() {
-      if (armed && damagedAt == 0) {
-        SimCopy copy = cluster.copy(name);
-        copy.rot(KEY, "7777777");
-        damagedAt = copy.version();
-      }
+    /**
+     * A row that has changed since the snapshot waits for the next: this scan would not meet it.
+     */
+    private Snapshots.Snapshot damagedByItsScan(Snapshots.Snapshot open) {
+      SimCopy copy = cluster.copy(name);
+      String inTheSnapshot = copy.value(KEY);
+      return new Scanned(
+          open,
+          () -> {
+            if (armed && damagedAt == 0 && copy.value(KEY).equals(inTheSnapshot)) {
+              copy.rot(KEY, "7777777");
+              damagedAt = copy.version();
+            }
+          });
     }
 
     @Override

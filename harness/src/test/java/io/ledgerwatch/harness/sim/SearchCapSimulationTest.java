@@ -12,6 +12,7 @@ import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Plant;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -130,6 +131,18 @@ class SearchCapSimulationTest {
                     }
                   }));
     }
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a search cannot part the commits of one position",
+      failsWith = "No commit was seen, so the kind is uncertain")
+  void andIfTheCommitsOfOnePositionDoNotFit() {
+    play(
+        SearchCapSimulationTest::busy,
+        400,
+        () -> new Plant(Bug.TORN_COMMIT, null, 1),
+        Mode.SHARED_POSITIONS);
   }
 
   /** The commits of one position do not fit, and no cut can part them. */

@@ -8,19 +8,24 @@ import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.harness.sim.engine.Broken;
+import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.schedule.RunSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.schedule.SlowingSchedule;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Outcast;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** Beside another user's long transaction, PostgreSQL's scans wade through dead rows. */
@@ -31,6 +36,38 @@ class SlowScanSimulationTest {
   @Test
   void damageAtRestIsReportedInTimeThoughScansAreSlow() {
     assertThat(Schedules.requireAllHold(2, SlowScans::new)).containsKey("in time");
+  }
+
+  /** Two readings in turn would take 46 s, and two at once would each take that long. */
+  @Test
+  void alsoIfTheyKeepTheCopyBusySoThatOverlappingGainsNothing() {
+    assertThat(Schedules.requireAllHold(1, Schedules.withNoMode(seed -> new BusyCopies(seed, 23))))
+        .containsKey("in time")
+        .doesNotContainKey("warned");
+  }
+
+  @Test
+  void andIfSuchACopyHasShardsAndCannotReadItsPast() {
+    assertThat(
+            Schedules.requireAllHold(
+                1,
+                Schedules.withModes(
+                    seed -> new BusyCopies(seed, 23), Mode.NO_OLD_READS, Mode.SHARDS)))
+        .containsKey("in time");
+  }
+
+  @Test
+  @KnownIssue(value = "the first slow snapshot is read whole", failsWith = "in time")
+  void andRightAfterScansHaveSuddenlySlowed() {
+    assertThat(
+            Schedules.requireAllHold(
+                1, Schedules.withNoMode(seed -> new BusyCopies(seed, 16).slowingSuddenly())))
+        .containsKey("in time");
+  }
+
+  @Test
+  void aCopyThatIsTooSlowForThePromiseIsToldOfBeforeTheLoad() {
+    assertThat(Schedules.requireAllHold(1, seed -> new BusyCopies(seed, 27))).containsKey("warned");
   }
 
   /** They happen to quicken just as the rate is lowered. */
@@ -79,7 +116,17 @@ class SlowScanSimulationTest {
         public Optional<Snapshots> snapshots() {
           Snapshots inner = super.snapshots().orElseThrow();
           return Optional.of(
-              copy -> inner.open(copy).thenApply(open -> slow ? new Slow(node, open) : open));
+              copy ->
+                  inner
+                      .open(copy)
+                      .thenApply(
+                          open ->
+                              slow
+                                  ? new Slow(
+                                      open,
+                                      range ->
+                                          after(node, range.contains(0) ? SCAN : Duration.ZERO))
+                                  : open));
         }
       };
     }
@@ -88,14 +135,122 @@ class SlowScanSimulationTest {
     public void judge(RunState report) {
       require(
           report.findings().stream().anyMatch(one -> one.reportedAt().isBefore(due)),
-          Broken.Invariant.RIGHT_FINDING,
+          Invariant.RIGHT_FINDING,
           "nothing by " + due,
           report);
       world.mark("in time");
     }
   }
 
-  private record Slow(SimNode node, Snapshots.Snapshot inner) implements Snapshots.Snapshot {
+  /** Each copy reads a fixed number of rows a second, however it is asked for them. */
+  private static final class BusyCopies extends RunSchedule {
+    private final Duration whole;
+    private final Map<String, Long> busyUntil = new HashMap<>();
+    private Instant due = Instant.MAX;
+    private long account;
+    private boolean sudden;
+    private boolean slow = true;
+
+    BusyCopies(long seed, int seconds) {
+      super(
+          seed,
+          false,
+          drawn -> Specs.lasting(Specs.of(quiet(seed), 2, 10, 1, 1, 3), Duration.ofSeconds(40)));
+      whole = Duration.ofSeconds(seconds);
+      troubled = false;
+      reading = false;
+      modes.remove(Mode.NO_HISTORY);
+    }
+
+    /** A transfer would bring the damage into the history, where it is found at once. */
+    private static Bank quiet(long seed) {
+      return new Bank(seed, 4000, 400_000, 0, 5);
+    }
+
+    BusyCopies slowingSuddenly() {
+      sudden = true;
+      slow = false;
+      return this;
+    }
+
+    @Override
+    public void plan() {
+      underLoad(1, 2, this::lookForAWarning);
+      underLoad(500, 600, () -> slow = true);
+      underLoad(
+          sudden ? 3000 : 1000,
+          sudden ? 3100 : 35_000,
+          () -> {
+            account = world.random().nextLong(spec.bank().accounts());
+            Outcast.move(cluster.copy("replica-2"), account, 5);
+            due = Instant.EPOCH.plusNanos(wallNanos()).plus(PROMISED);
+          });
+    }
+
+    private void lookForAWarning() {
+      if (states().stream().anyMatch(one -> one.warnings().toString().contains("over 30 s"))) {
+        world.mark("warned");
+      }
+    }
+
+    private CompletableFuture<Void> served(SimNode node, String copy, KeyRange range) {
+      long accounts = spec.bank().accounts();
+      long rows = Math.min(accounts, range.to()) - range.from();
+      if (rows <= 1 || !slow) {
+        return CompletableFuture.completedFuture(null);
+      }
+      long from = Math.max(world.nowNanos(), busyUntil.getOrDefault(copy, 0L));
+      busyUntil.put(copy, from + whole.toNanos() * rows / accounts);
+      return after(node, Duration.ofNanos(busyUntil.get(copy) - world.nowNanos()));
+    }
+
+    @Override
+    public Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public CompletableFuture<Void> scan(
+            String copy, long version, KeyRange range, Consumer<Rows> pages) {
+          return super.scan(copy, version, range, pages)
+              .thenCompose(read -> served(node, copy, range));
+        }
+
+        @Override
+        public Optional<Snapshots> snapshots() {
+          return super.snapshots()
+              .map(
+                  inner ->
+                      copy ->
+                          inner
+                              .open(copy)
+                              .thenApply(
+                                  open -> new Slow(open, range -> served(node, copy, range))));
+        }
+      };
+    }
+
+    @Override
+    public void judge(RunState report) {
+      require(
+          report.findings().size() == 1
+              && report.findings().get(0).copies().contains("replica-2")
+              && report.findings().get(0).accounts().get(0).account() == account,
+          Invariant.RIGHT_FINDING,
+          "account " + account,
+          report);
+      if (report.findings().get(0).namedAt().isBefore(due)) {
+        world.mark("in time");
+      }
+    }
+  }
+
+  private static CompletableFuture<Void> after(SimNode node, Duration time) {
+    CompletableFuture<Void> waited = new CompletableFuture<>();
+    node.schedule(time, () -> waited.complete(null));
+    return waited;
+  }
+
+  private record Slow(Snapshots.Snapshot inner, Function<KeyRange, CompletableFuture<Void>> delay)
+      implements Snapshots.Snapshot {
     @Override
     public boolean isPrefix() {
       return inner.isPrefix();
@@ -108,8 +263,7 @@ class SlowScanSimulationTest {
 
     @Override
     public CompletableFuture<Void> scan(KeyRange range, Consumer<Rows> pages) {
-      CompletableFuture<Void> waited = new CompletableFuture<>();
-      node.schedule(range.contains(0) ? SCAN : Duration.ZERO, () -> waited.complete(null));
+      CompletableFuture<Void> waited = delay.apply(range);
       return inner.scan(range, pages).thenCompose(read -> waited);
     }
 

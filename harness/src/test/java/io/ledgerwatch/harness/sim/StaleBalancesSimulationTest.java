@@ -8,6 +8,7 @@ import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.sim.engine.SimLauncher;
@@ -25,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
-/** A sound store answers the workers' last samples with balances that their accounts once had. */
+/** A sound store answers the workers' last reads with balances that their accounts once had. */
 class StaleBalancesSimulationTest {
   @Test
   void theAuditorsCapturesClearThemOnceTheStoreHasDroppedThatHistory() {
@@ -97,8 +98,8 @@ class StaleBalancesSimulationTest {
               && spec.workerNodes().contains(node.self())) {
             return Futures.after(node, slowness).thenCompose(due -> super.readLatest(keys));
           }
-          boolean sample = stale && keys.length > 1 && keys[0] == Heartbeat.KEY;
-          return super.readLatest(keys).thenApply(rows -> sample ? older(keys, rows) : rows);
+          boolean ofAWorker = stale && keys.length > 1;
+          return super.readLatest(keys).thenApply(rows -> ofAWorker ? older(keys, rows) : rows);
         }
       };
     }
@@ -108,7 +109,11 @@ class StaleBalancesSimulationTest {
       LatestRows rows = new LatestRows(keys.length);
       for (int i = 0; i < keys.length; i++) {
         Changes past = primary.changes(KeyRange.single(keys[i]), since, primary.newest());
-        rows.add(i == 0 || past.size() == 0 ? right.values().get(i) : past.before().get(0), 0, 0);
+        boolean old = Text.isAccount(keys[i]) && past.size() > 0;
+        rows.add(
+            old ? past.before().get(0) : right.values().get(i),
+            old ? -1 : right.stamps().get(i),
+            0);
       }
       return rows;
     }

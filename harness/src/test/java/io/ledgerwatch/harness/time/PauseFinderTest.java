@@ -239,6 +239,48 @@ class PauseFinderTest {
   }
 
   @Test
+  void wordThatMayBeOverHalfASecondLateDoesNotShortenAnOutage() {
+    pass(2000, Workers.COMMIT).pass(700, Workers.TRY);
+    told = Effort.acknowledged(2000, now);
+    look();
+    commit(2000).pass(5600, Workers.TRY).pass(20_000, Workers.COMMIT);
+    assertThat(outages).containsExactly(new Outage(2000, 6400, Outage.Cause.STORE));
+  }
+
+  @Test
+  void anOutageIsNotCutWhereAPauseIsSettled() {
+    pass(2000, Workers.COMMIT).pass(6000, Workers.TRY).pass(100, Workers.TRICKLE);
+    // The rest of a round's answers come long after its first commit.
+    pass(3000, Workers.TRY).commit(8000).pass(2000, Workers.TRY).pass(20_000, Workers.COMMIT);
+    assertThat(outages)
+        .containsExactly(
+            new Outage(2000, 6100, Outage.Cause.STORE), new Outage(8100, 5100, Outage.Cause.STORE));
+  }
+
+  @Test
+  void anOutageBetweenCommitsThatNobodyAcknowledgedIsSettledWhole() {
+    pass(2000, Workers.COMMIT);
+    while (now < 40_000) {
+      pass(100, Workers.TRY).commit(now);
+    }
+    pass(20_000, Workers.COMMIT);
+    assertThat(outages).containsExactly(new Outage(2000, 38_100, Outage.Cause.STORE));
+    assertThat(pauses()).isEmpty();
+  }
+
+  @Test
+  void aBriefTryDoesNotMakeTwoOutagesOfOne() {
+    pass(2000, Workers.COMMIT).pass(3000, Workers.TRY).pass(2000, Workers.WAIT_FOR_THE_LOG);
+    pass(200, Workers.TRY).pass(2000, Workers.WAIT_FOR_THE_LOG).pass(3000, Workers.TRY);
+    pass(20_000, Workers.COMMIT);
+    assertThat(outages)
+        .containsExactly(
+            new Outage(2000, 3000, Outage.Cause.STORE),
+            new Outage(5000, 4300, Outage.Cause.HARNESS),
+            new Outage(9300, 3000, Outage.Cause.STORE));
+  }
+
+  @Test
   void aNightOfPausesIsCountedWholeAndTakesNoRoom() {
     Random random = new Random(1);
     long paused = 0;
@@ -264,7 +306,7 @@ class PauseFinderTest {
       Effort more =
           new Effort(
               workers == Workers.COMMIT ? moment : Spans.NONE,
-              workers == Workers.TRICKLE ? moment : Spans.NONE,
+              workers == Workers.COMMIT || workers == Workers.TRICKLE ? moment : Spans.NONE,
               workers == Workers.STAND || workers == Workers.TRICKLE ? Spans.NONE : moment,
               workers == Workers.STAND || workers == Workers.WAIT_FOR_THE_LOG
                   ? Spans.NONE

@@ -68,6 +68,11 @@ final class MemoryLog implements IntentLog {
     }
 
     @Override
+    public Start start() {
+      return Start.of(stream);
+    }
+
+    @Override
     public State state() {
       return state;
     }

@@ -6,6 +6,7 @@ import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.harness.time.Spans.Span;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,7 @@ class WorkerHealthTest {
 
   @BeforeEach
   void send() {
+    health.ordered(0);
     health.ordered(1000);
     answers.set(0, Commits.Status.COMMITTED, 0);
   }
@@ -51,6 +53,19 @@ class WorkerHealthTest {
     answers.confined(1);
 
     assertThat(dated()).containsExactly(new Span(4000, 4000));
+  }
+
+  @Test
+  void aRestartedNodeDatesNothingByAnOrderThatHadBeenWaiting() {
+    WorkerHealth restarted = new WorkerHealth(node);
+    restarted.ordered(5000);
+    answers.set(1, Commits.Status.COMMITTED, 0);
+    restarted.acknowledged(sentAt, answers, sentAt);
+    restarted.ordered(7000);
+    world.run(Duration.ofSeconds(1));
+    restarted.ordered(8000);
+
+    assertThat(restarted.effort().answers().all()).containsExactly(new Span(7000, 7000));
   }
 
   private List<Span> dated() {

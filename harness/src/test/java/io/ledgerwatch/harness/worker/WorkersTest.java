@@ -318,7 +318,8 @@ class WorkersTest {
     order(Mode.RUN, 6);
     assertThat(log.streams.get(1).outcomes).hasSizeGreaterThan(600);
     assertThat(store.get(firstSlot())).isNull();
-    assertThat(workers.status().slotsBehind()).isTrue();
+    assertThat(workers.status().lacked())
+        .isEqualTo(new TransferId(Streams.ofSlotKey(firstSlot()), 0));
     order(Mode.STOP, 1);
     assertThat(log.streams).allMatch(stream -> stream.closed);
   }
@@ -330,13 +331,13 @@ class WorkersTest {
     byte[] receipt = store.get(firstSlot());
     store.put(firstSlot(), null);
     order(Mode.RUN, 5);
-    assertThat(workers.status().slotsBehind()).isTrue();
+    assertThat(workers.status().lacked()).isNotNull();
     store.put(firstSlot(), receipt);
     store.setStaleShare(0.3);
     order(Mode.RUN, 1);
     for (int second = 0; second < 10; second++) {
       order(Mode.RUN, 1);
-      assertThat(workers.status().slotsBehind()).isFalse();
+      assertThat(workers.status().lacked()).isNull();
     }
   }
 

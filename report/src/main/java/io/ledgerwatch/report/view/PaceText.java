@@ -9,16 +9,16 @@ final class PaceText {
   private PaceText() {}
 
   /** Empty before any load, and for a report that does not say. */
-  static Optional<String> of(Pace pace, long committed, long aborted) {
+  static Optional<String> of(Pace pace) {
     long millis = pace.planMillis() + pace.storeMillis() + pace.auditMillis();
     if (millis == 0) {
       return Optional.empty();
     }
     StringBuilder text = new StringBuilder("set by the " + Words.name(pace.setBy()));
-    if (pace.setBy() == Pace.Setter.STORE && aborted > committed / 2) {
+    if (pace.setBy() == Pace.Setter.STORE && pace.suggestsAnotherBank()) {
       text.append(
-          "; %d%% of the attempts aborted, so more bank.accounts, a lower load.skew or a larger bank.total may raise the rate"
-              .formatted(100 * aborted / (committed + aborted)));
+          "; %d%% of the attempts aborted while it was up, so more bank.accounts, a lower load.skew or a larger bank.total may raise the rate"
+              .formatted(pace.abortedPercent()));
     }
     if (pace.auditMillis() > 0) {
       text.append(

@@ -8,6 +8,7 @@ import io.ledgerwatch.report.Recovery;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.RunFigures;
 import io.ledgerwatch.report.Violation;
+import io.ledgerwatch.report.WrittenAs;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One line of a campaign's {@code results.jsonl}.
  *
- * @param failure the first violation's kind, and on how many copies; null unless it failed
+ * @param failure the first violation's kind, and its spelling or on how many copies; null unless it
+ *     failed
  * @param text what happened, in a sentence
  * @param faults how often each action was applied
  * @param ingredients how often each of the run's has worked
@@ -43,6 +45,8 @@ public record RunResult(
     long verified,
     long atMillis,
     RunFigures figures) {
+  private static final String WRITTEN_AS = ", written as ";
+
   /** The worst comes last. */
   public static final Comparator<RunResult> BY_GRAVITY =
       Comparator.comparingInt(
@@ -58,7 +62,7 @@ public record RunResult(
         name,
         report.verdict(),
         seed,
-        first.map(RunResult::failure).orElse(null),
+        first.map(violation -> failure(report, violation)).orElse(null),
         first.map(Violation::summary).orElse(Summary.headline(report)),
         report.ended() ? report.missedObjectives() : List.of(),
         actions(report),
@@ -111,6 +115,13 @@ public record RunResult(
     return ingredients.getOrDefault(ingredient, 0L) > 0;
   }
 
+  /** The spelling of the transfer that its failure names. */
+  public Optional<String> spelling() {
+    return Optional.ofNullable(failure)
+        .filter(text -> text.contains(WRITTEN_AS))
+        .map(text -> text.substring(text.indexOf(WRITTEN_AS) + WRITTEN_AS.length()));
+  }
+
   public int exitStatus() {
     return Report.exitStatus(verdict, !missedObjectives.isEmpty());
   }
@@ -137,9 +148,13 @@ public record RunResult(
   }
 
   /** Statements have rules of their own, and which copy is asked first is chance. */
-  private static String failure(Violation violation) {
+  private static String failure(Report report, Violation violation) {
     if (violation.kind().equals(Kind.WRONG_STATEMENT.label())) {
       return violation.id();
+    }
+    Optional<WrittenAs> written = WrittenAs.of(report, violation);
+    if (written.isPresent()) {
+      return violation.kind() + WRITTEN_AS + written.get().spelling();
     }
     return violation.kind()
         + switch (violation.copies().size()) {

@@ -6,6 +6,7 @@ import io.ledgerwatch.report.AppliedFault;
 import io.ledgerwatch.report.Coverage;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Words;
+import io.ledgerwatch.report.WrittenAs;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,8 +36,12 @@ public final class Scope {
     coverage.followers().forEach(follower -> lines.add(new Line(follower.copy(), whose(follower))));
     lines.add(new Line("faults", faults(report)));
     lines.addAll(ingredients(coverage));
-    PaceText.of(report.now().pace(), report.transfers().committed(), report.transfers().aborted())
-        .ifPresent(text -> lines.add(new Line("pace", text)));
+    report.violations().stream()
+        .flatMap(violation -> WrittenAs.of(report, violation).stream())
+        .distinct()
+        .map(one -> "transfer " + one.transfer() + " was written as " + one.spelling())
+        .forEach(text -> lines.add(new Line("spelling", text)));
+    PaceText.of(report.now().pace()).ifPresent(text -> lines.add(new Line("pace", text)));
     for (Coverage.WriteError error : coverage.errors()) {
       lines.add(
           new Line(
@@ -47,6 +52,9 @@ public final class Scope {
       lines.add(new Line("reads", reads(report.reads())));
       if (!report.reads().unreadMillisByCopy().isEmpty()) {
         lines.add(new Line("unread", unread(report.reads())));
+      }
+      if (report.reads().balancesLeftOut().count() > 0) {
+        lines.add(new Line("unjudged", leftOut(report.reads().balancesLeftOut())));
       }
     }
     return lines;
@@ -145,6 +153,17 @@ public final class Scope {
         .map(copy -> "%s ms on %s".formatted(Words.count(copy.getValue()), copy.getKey()))
         .collect(
             Collectors.joining(", ", "at most ", "; a wrong read that was briefer can be missed"));
+  }
+
+  private static String leftOut(ReadCounts.LeftOut balances) {
+    return "%s of the balances that workers were given; %s"
+        .formatted(
+            Words.count(balances.count()),
+            balances.longestMillis() == 0
+                ? "the others were judged"
+                : "all those of one node for at most "
+                    + Words.count(balances.longestMillis())
+                    + " ms");
   }
 
   private static String checks(Report report) {

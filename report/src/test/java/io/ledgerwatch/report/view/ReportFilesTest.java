@@ -190,7 +190,8 @@ class ReportFilesTest {
     assertThat(json().at("/violations/0/commit_label").asString()).isEqualTo("0/ff");
     assertThat(page().select("h1").text()).contains("The first bad commit is 0/ff");
     assertThat(page().select(".scope").text())
-        .contains("known as <m1>", "at most 60 ms on primary, 80 ms on replica-1");
+        .contains("known as <m1>", "at most 60 ms on primary, 80 ms on replica-1")
+        .contains("12 of the balances that workers were given", "for at most 900 ms");
     assertThat(json().at("/reads/unread_millis_by_copy/replica-1").asLong()).isEqualTo(80);
     assertThat(Report.read(dir)).isEqualTo(run.latest);
   }

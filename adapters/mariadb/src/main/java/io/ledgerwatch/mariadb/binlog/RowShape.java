@@ -242,7 +242,7 @@ public record RowShape(
     if (cell instanceof Number number) {
       return Optional.of(table.key(number.longValue() & masks.getOrDefault(id, -1L)));
     }
-    return cell == null ? Optional.of(table.key(Long.MIN_VALUE)) : Optional.empty();
+    return cell == null ? Optional.of(table.keyWithoutId()) : Optional.empty();
   }
 
   /**

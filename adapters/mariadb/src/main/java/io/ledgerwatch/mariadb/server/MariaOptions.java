@@ -4,6 +4,7 @@ import io.ledgerwatch.api.kit.LogFolder;
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.jdbc.JournalOptions;
 import io.ledgerwatch.jdbc.JournalVariant;
+import io.ledgerwatch.sql.LedgerNames;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -33,6 +34,7 @@ public record MariaOptions(
     Options all =
         new Options(
             values,
+            LedgerNames.OPTIONS,
             "replication",
             "failover_after",
             "diverged",
@@ -40,13 +42,6 @@ public record MariaOptions(
             LogFolder.OPTION,
             "provider",
             Options.WRITE_ENDPOINT,
-            "setup",
-            "account_table",
-            "account_id",
-            "account_balance",
-            "account_key",
-            "account_currency",
-            "currency_codes",
             "isolation",
             "one_string",
             "two_phase",

@@ -5,6 +5,7 @@ import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.api.kit.Release;
 import io.ledgerwatch.jdbc.JournalOptions;
 import io.ledgerwatch.jdbc.JournalVariant;
+import io.ledgerwatch.sql.LedgerNames;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,18 +40,12 @@ public record PostgresOptions(
     Options all =
         new Options(
             values,
+            LedgerNames.OPTIONS,
             "binary",
             "database",
             Options.WRITE_ENDPOINT,
             "pooler",
             "pool_mode",
-            "setup",
-            "account_table",
-            "account_id",
-            "account_balance",
-            "account_key",
-            "account_currency",
-            "currency_codes",
             "isolation",
             "in_flight",
             "batch",

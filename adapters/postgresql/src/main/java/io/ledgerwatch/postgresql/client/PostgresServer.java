@@ -6,6 +6,7 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Options.Login;
+import io.ledgerwatch.jdbc.DialectFile;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import java.net.InetAddress;
@@ -54,7 +55,7 @@ public final class PostgresServer implements AutoCloseable {
   private static final String UNLIMITED = " -c statement_timeout=0";
 
   /** No two servers start in the same microsecond. */
-  private static final String WHO = "SELECT extract(epoch FROM pg_postmaster_start_time())::text";
+  private static final String WHO = DialectFile.bundled("postgresql").text("identity");
 
   private static final String TAKES_NO_CONNECTIONS = "57P03";
 

@@ -61,6 +61,7 @@ final class Rewrites implements AutoCloseable {
 
   private final Members members;
   private final Pool scans = new Pool("rewrites", 1, PostgresServer.SLOW);
+  private final CrashGuard guard = new CrashGuard();
   private final NavigableMap<Long, Changes> found = new TreeMap<>();
   private @Nullable Columns first;
   private CompletableFuture<Void> scan = CompletableFuture.completedFuture(null);
@@ -111,7 +112,7 @@ final class Rewrites implements AutoCloseable {
 
   private synchronized CompletableFuture<Void> scan(PostgresServer primary, String branch) {
     if (scan.isDone()) {
-      scan = scans.run(() -> keep(RewriteScan.of(primary), branch));
+      scan = scans.run(() -> keep(guard.call(primary, RewriteScan::of), branch));
     }
     return scan;
   }

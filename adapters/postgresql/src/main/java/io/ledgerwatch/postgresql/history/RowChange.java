@@ -18,7 +18,9 @@ record RowChange(long key, byte @Nullable [] before, byte @Nullable [] after) {
     try {
       return table.key(Long.parseLong(id.indexOf('.') < 0 ? id : SqlTable.plain(id)));
     } catch (NumberFormatException e) {
-      return table.key(-1 - Integer.toUnsignedLong(SqlTable.plain(id).hashCode()));
+      return id.equals("NULL")
+          ? table.keyWithoutId()
+          : table.key(-1 - Integer.toUnsignedLong(SqlTable.plain(id).hashCode()));
     }
   }
 

@@ -71,8 +71,10 @@ clone() {
     run "$bin/pg_basebackup" --no-sync -c fast -d "$primary" -D "$here/next"
     return
   fi
+  # A slot that the primary has yet to make will need no WAL from before now.
   oldest=$(run "$bin/psql" -XAt -d "$primary dbname=postgres" -c "SELECT pg_walfile_name(
-    min(restart_lsn)) FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary") &&
+    least(min(restart_lsn), pg_current_wal_lsn()))
+    FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary") &&
     run "$bin/pg_basebackup" --no-sync --no-manifest -c fast -d "$primary" -D "$here/next" || return
   while read -r slot; do
     mkdir "$next/pg_replslot/$slot" &&

@@ -34,6 +34,8 @@ public final class LogMarks {
   /** For each worker, the latest of its retired streams that has a commit. */
   private final Map<Integer, Closure> retired = new HashMap<>();
 
+  private final Map<Long, Long> stints = new HashMap<>();
+
   private LogMarks(Workload workload) {
     this.workload = workload;
   }
@@ -50,7 +52,10 @@ public final class LogMarks {
     }
     found.retired.values().forEach(closure -> found.note(closure.stream(), closure.retiredAt()));
     List<Testimony> all = new ArrayList<>();
-    found.marks.forEach((stream, told) -> all.add(new Testimony(stream, List.copyOf(told), 0)));
+    found.marks.forEach(
+        (stream, told) ->
+            all.add(
+                new Testimony(found.stints.getOrDefault(stream, stream), List.copyOf(told), 0)));
     return all;
   }
 
@@ -65,6 +70,7 @@ public final class LogMarks {
       }
       piece.after(decoder.offset()).ifPresent(decoder::read);
     } else if (entry instanceof Closure closure) {
+      stints.merge(closure.stream(), closure.stintId(), Math::max);
       Cursor end = closure.retiredAt();
       if (end == null) {
         closure.replies().values().forEach(this::note);

@@ -27,7 +27,7 @@ import java.util.zip.CRC32C;
 public record Segment(long format, long replayFrom, List<In> bodies, int soundBytes) {
   public static final int FRAME_HEAD_BYTES = Long.BYTES;
 
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   /** The start of a first body, to which the checkpoint is added. */
   public static Out header(long replayFrom) {
@@ -65,7 +65,7 @@ public record Segment(long format, long replayFrom, List<In> bodies, int soundBy
       return new Segment(FORMAT, 0, bodies, 0);
     }
     long format = bodies.get(0).unsigned();
-    if (format != 1 && format != FORMAT) {
+    if (format < 1 || format > FORMAT) {
       throw new IOException(
           "a log segment has format " + format + "; this build reads up to " + FORMAT);
     }
@@ -73,7 +73,8 @@ public record Segment(long format, long replayFrom, List<In> bodies, int soundBy
   }
 
   /**
-   * Gives the entries that the node took, in order: a writer's records do not pass a seal.
+   * Gives the entries that the node took, in order: in format 2, a writer's records were written
+   * behind a seal too.
    *
    * @param sealed the streams that earlier segments sealed; this one's are added
    */
@@ -94,7 +95,7 @@ public record Segment(long format, long replayFrom, List<In> bodies, int soundBy
   public void entries(Consumer<LogEntry> sink) {
     for (In body : bodies) {
       while (body.remaining() > 0) {
-        sink.accept(format == FORMAT ? LogEntry.read(body) : SegmentFormatOne.read(body));
+        sink.accept(format == 1 ? SegmentFormatOne.read(body) : LogEntry.read(body));
       }
     }
   }

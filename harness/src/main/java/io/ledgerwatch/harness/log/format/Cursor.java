@@ -13,7 +13,7 @@ import java.util.List;
  * @param offset in bytes, from the start of the stream
  * @param origin the position from which the next outcomes count theirs
  * @param open the intents before it that have no definite outcome before it, in order
- * @param ended whether no record can follow
+ * @param ended whether its writer has ended the stream here
  */
 public record Cursor(
     long offset,

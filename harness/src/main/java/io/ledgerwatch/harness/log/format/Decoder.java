@@ -77,11 +77,11 @@ public final class Decoder {
     while (records.remaining() > 0) {
       long head = records.unsigned();
       int kind = (int) head & ((1 << Encoder.KIND_BITS) - 1);
+      ended = kind == Encoder.END;
       switch (kind) {
         case Encoder.INTENT -> intent(Codec.intent(open.next(), records));
         case Encoder.ORIGIN -> origin = records.unsigned();
-        case Encoder.END -> ended = true;
-        case Encoder.IN_DOUBT -> {}
+        case Encoder.END, Encoder.IN_DOUBT -> {}
         default -> outcome(open.next() - 1 - (head >>> Encoder.KIND_BITS), kind, records);
       }
     }

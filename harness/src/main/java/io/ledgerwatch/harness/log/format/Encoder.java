@@ -39,6 +39,20 @@ public final class Encoder {
   private long nextSequence;
   private long origin;
 
+  public Encoder() {
+    this(Cursor.START);
+  }
+
+  /** Goes on from a cursor. */
+  public Encoder(Cursor start) {
+    nextSequence = start.nextSequence();
+    origin = start.origin();
+  }
+
+  public long nextSequence() {
+    return nextSequence;
+  }
+
   public void intent(Receipt intent) {
     long sequence = intent.sequence();
     if (sequence != nextSequence) {

@@ -50,7 +50,7 @@ public sealed interface LogEntry
   /**
    * Whole records of a stream, from an offset on. An empty piece makes the stream known.
    *
-   * @param copy whether it comes from a log node, and so may pass a seal
+   * @param copy whether a log node has taken it, so that it may pass a seal
    * @param base the cursor at the offset, if the sender has trimmed what the receiver lacks
    * @param records never read from directly, so that it keeps its position
    */
@@ -79,6 +79,11 @@ public sealed interface LogEntry
           new In(records.array(), records.skip(0) + skipped, records.remaining() - skipped));
     }
 
+    /** The same, as a node stores it once it has taken it. */
+    public Piece asCopy() {
+      return new Piece(stream, true, base, offset, records);
+    }
+
     public long end() {
       return offset + records.remaining();
     }
@@ -95,14 +100,25 @@ public sealed interface LogEntry
   }
 
   /**
-   * The random mark that a stream's writer drew for it. It comes before the records, as an empty
-   * piece at an offset that no stream reaches, which any reader of the format passes over.
+   * The random mark that a stream's writer drew for its stint. It comes before the records, as an
+   * empty piece at an offset that no stream reaches, which any reader of the format passes over.
    */
   record Birth(long stream, long mark) implements LogEntry {
-    private static final long LEAST_MARK = 1L << 62;
+    private static final long LEAST_FIRST_MARK = 1L << 62;
 
-    public static long markOf(long random) {
-      return LEAST_MARK | random >>> 2;
+    /** The marks of later stints begin here. Each has its stint's number above the random bits. */
+    private static final long LEAST_MARK = 1L << 61;
+
+    private static final int RANDOM_BITS = 61 - Stint.NUMBER_BITS;
+
+    public static long markOf(long random, int stint) {
+      return stint == 0
+          ? LEAST_FIRST_MARK | random >>> 2
+          : LEAST_MARK | (long) stint << RANDOM_BITS | random >>> (Long.SIZE - RANDOM_BITS);
+    }
+
+    public int stint() {
+      return mark >= LEAST_FIRST_MARK ? 0 : (int) ((mark - LEAST_MARK) >>> RANDOM_BITS);
     }
 
     static LogEntry ifOne(Piece piece) {

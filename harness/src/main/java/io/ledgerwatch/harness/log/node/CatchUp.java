@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.log.node;
 
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.LogEntry;
+import io.ledgerwatch.harness.log.format.Stint;
 import io.ledgerwatch.harness.log.protocol.Listing;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
 import io.ledgerwatch.wire.In;
@@ -81,6 +82,7 @@ final class CatchUp {
         doWithoutAPeer();
       }
       if (busy.add(peer)) {
+        holdings.all().forEach(replica -> replica.succession.asking(peer, replica));
         Out request =
             new Listing.Request(seenChanges.getOrDefault(peer, Map.of()), Map.of()).write();
         step(
@@ -96,8 +98,9 @@ final class CatchUp {
     Out reply = new Out();
     while (request.remaining() > 0 && reply.size() < LogCalls.CATCH_UP_BYTES) {
       Replica replica = holdings.get(request.unsigned());
+      int stint = request.count();
       long from = request.unsigned();
-      if (replica != null) {
+      if (replica != null && replica.view.stint().number() == stint) {
         replica.view.records().piece(from, LogCalls.CATCH_UP_BYTES, true).write(reply);
       }
     }
@@ -129,7 +132,10 @@ final class CatchUp {
       if (mine == null && holdings.closures().isRetired(theirs.stream())) {
         continue;
       }
-      if (theirs.sealed() && (mine == null || !mine.sealed)) {
+      if (mine != null) {
+        mine.succession.hear(peer, theirs, mine);
+      }
+      if (theirs.sealed() && (mine == null || lacksSeal(mine, theirs.stint()))) {
         news.add(new LogEntry.Seal(theirs.stream()));
       } else if (mine == null) {
         news.add(LogEntry.Piece.empty(theirs.stream(), null));
@@ -151,6 +157,11 @@ final class CatchUp {
         });
   }
 
+  private static boolean lacksSeal(Replica mine, Stint sealed) {
+    int stint = mine.view.stint().number();
+    return stint < sealed.number() || (stint == sealed.number() && !mine.sealed);
+  }
+
   private void conclude() {
     List<LogEntry> entries = new ArrayList<>();
     // Two wiped nodes may have been the only ones to know a stream, so both stay wiped.
@@ -161,6 +172,9 @@ final class CatchUp {
     }
     for (Replica replica : holdings.all()) {
       replica.current = replica.current || hasCopiedBoth(replica);
+      if (replica.sealed || replica.view.closed()) {
+        compare(replica, entries);
+      }
       if (replica.copyLost && replica.current) {
         entries.add(new LogEntry.CopyLost(replica.view.stream(), false));
       }
@@ -168,12 +182,30 @@ final class CatchUp {
     journal.record(entries);
   }
 
+  private void compare(Replica replica, List<LogEntry> entries) {
+    long stream = replica.view.stream();
+    List<Listing.Status> theirs =
+        heard.values().stream().map(listing -> listing.status(stream)).toList();
+    if (replica.view.closed()) {
+      replica.succession.compare(theirs, replica);
+    }
+    // It is spent at once, since a further restart would forget why.
+    if (theirs.size() == peers.size()
+        && !replica.view.closure().spent()
+        && !replica.status().rest().agreed()
+        && Succession.isHopeless(theirs, replica)) {
+      entries.add(replica.view.closure().spend());
+    }
+  }
+
   /** Sealed peers acknowledge no more, so their records include all that this node forgot. */
   private boolean hasCopiedBoth(Replica replica) {
     List<Listing.Status> copies = new ArrayList<>(List.of(replica.status()));
     for (Listing listing : heard.values()) {
       Listing.Status theirs = listing.streams().get(replica.view.stream());
-      if (theirs == null || theirs.length() > replica.view.length()) {
+      if (theirs == null
+          || theirs.stint().number() != replica.view.stint().number()
+          || theirs.length() > replica.view.length()) {
         return false;
       }
       copies.add(theirs);
@@ -187,9 +219,13 @@ final class CatchUp {
       Replica mine = holdings.get(theirs.stream());
       if (mine != null
           && (mine.sealed || mine.silentTicks >= QUIET_TICKS)
-          && !mine.view.records().head().ended()
+          && mine.view.stint().number() == theirs.stint().number()
+          && !mine.view.ended()
           && theirs.length() > mine.view.length()) {
-        wanted.unsigned(theirs.stream()).unsigned(mine.view.length());
+        wanted
+            .unsigned(theirs.stream())
+            .unsigned(theirs.stint().number())
+            .unsigned(mine.view.length());
       }
     }
     if (wanted.size() == 0) {

@@ -7,6 +7,7 @@ import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Cursor;
 import io.ledgerwatch.harness.log.format.LogEntry;
+import io.ledgerwatch.harness.log.format.Stint;
 import io.ledgerwatch.harness.log.protocol.Listing;
 import io.ledgerwatch.harness.log.stream.Births;
 import io.ledgerwatch.harness.log.stream.Closures;
@@ -23,7 +24,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** All that one log node holds, in memory. It changes by entries that are on the disk already. */
@@ -34,7 +34,7 @@ final class Holdings {
   private final long incarnation;
   private final Closures closures = new Closures();
   private final Births births = new Births();
-  private final LongHashSet born = new LongHashSet();
+  private final Births born = new Births();
   private final NavigableMap<Long, Replica> ordered = new TreeMap<>();
   private final Long2ObjectHashMap<Replica> replicas = new Long2ObjectHashMap<>();
   private final Map<Integer, Integer> highestEpochs = new HashMap<>();
@@ -44,6 +44,7 @@ final class Holdings {
 
   private boolean wiped = true;
   private boolean knowsAllStreams;
+  private boolean lostDisk;
   private long skips;
 
   Holdings(RunSpec spec, Loop loop) {
@@ -69,6 +70,13 @@ final class Holdings {
   /** From now on, a stream that this node does not know is one that it never acknowledged. */
   void learntAllStreams() {
     knowsAllStreams = true;
+    lostDisk = false;
+  }
+
+  /** The node has started on an empty, damaged or copied disk. */
+  void lostDisk() {
+    lostDisk = true;
+    all().forEach(replica -> replica.predatesDisk = true);
   }
 
   /** How often it has passed over verified records that it may never have had. */
@@ -90,6 +98,15 @@ final class Holdings {
 
   Collection<Replica> all() {
     return ordered.values();
+  }
+
+  Collection<Replica> of(int worker) {
+    return ordered.subMap(Streams.id(worker, 0), Streams.id(worker + 1, 0)).values();
+  }
+
+  boolean rests(Replica replica) {
+    return replica.view.closed()
+        && replica.succession.rests(replica, complete(replica.view.closure()));
   }
 
   int highestEpoch(int worker) {
@@ -116,13 +133,13 @@ final class Holdings {
       wiped = mark.wiped();
     } else if (entry instanceof LogEntry.Birth birth) {
       births.admit(List.of(birth));
-      born.add(birth.stream());
+      born.admit(List.of(birth));
     }
   }
 
   /** Those of these births that are not on the disk yet. */
   Stream<LogEntry> unwritten(List<LogEntry.Birth> some) {
-    return some.stream().filter(one -> !born.contains(one.stream())).map(LogEntry.class::cast);
+    return some.stream().filter(born::isNews).map(LogEntry.class::cast);
   }
 
   /** A closure, with all that is known here: earlier closures, logged outcomes, marks. */
@@ -148,13 +165,23 @@ final class Holdings {
     List<Closure> news = new ArrayList<>();
     for (Replica replica : all()) {
       Closure known = replica.view.closure();
-      if (replica.canRetire()) {
+      boolean finished = replica.isFinished();
+      if (replica.succession.retires(finished)) {
         news.add(complete(known).retire(replica.view.records().head().cursor()));
+      } else if (replica.succession.tiresOf(finished && isPassedOver(replica)) && !known.spent()) {
+        news.add(complete(known).spend());
       } else if (!known.settlements().isEmpty() && closures.isNews(complete(known))) {
         news.add(complete(known));
       }
     }
     return news;
+  }
+
+  /** Whether a stream does not rest, while its worker writes another. */
+  private boolean isPassedOver(Replica replica) {
+    return !rests(replica)
+        && of(Streams.worker(replica.view.stream())).stream()
+            .anyMatch(other -> !other.view.closed());
   }
 
   /** The entries that rebuild all this, but for the records and the closures. */
@@ -164,6 +191,10 @@ final class Holdings {
     entries.addAll(lastCursors);
     for (Replica replica : all()) {
       long stream = replica.view.stream();
+      Stint stint = replica.view.stint();
+      if (stint.number() > 0) {
+        entries.add(Closure.opening(stream, Stint.of(stint.number(), stint.since())));
+      }
       entries.add(LogEntry.Piece.empty(stream, replica.view.records().head().cursor()));
       entries.add(new LogEntry.CopyLost(stream, replica.copyLost));
       if (replica.sealed) {
@@ -207,18 +238,11 @@ final class Holdings {
   }
 
   private void append(Replica replica, LogEntry.Piece piece) {
-    if (!piece.copy() && replica.sealed) {
-      return;
-    }
-    long before = replica.view.length();
     Cursor base = piece.base();
-    if (base != null && base.offset() > before) {
+    if (base != null && base.offset() > replica.view.length()) {
       skips++;
     }
     replica.view.add(piece, loop.nanoTime());
-    if (!piece.copy() && replica.view.length() > before) {
-      replica.silentTicks = 0;
-    }
   }
 
   private void close(Closure closure) {
@@ -237,9 +261,36 @@ final class Holdings {
     change(
         stream,
         replica -> {
-          replica.sealed = true;
-          replica.view.setClosure(merged);
+          Replica now =
+              merged.stint().number() > replica.view.stint().number()
+                  ? inStint(replica, merged.stint())
+                  : replica;
+          now.sealed |= merged.seals();
+          now.view.setClosure(merged);
+          if (merged.spent()) {
+            now.succession.withdrawOffer();
+          }
         });
+  }
+
+  /** A disk that has come back may have unrecorded intents, where a later stint has others. */
+  private Replica inStint(Replica replica, Stint later) {
+    if (replica.view.length() <= later.since()) {
+      replica.beginStint();
+      replica.predatesDisk = lostDisk;
+      return replica;
+    }
+    return add(replica.view.stream(), true, false);
+  }
+
+  private Replica add(long stream, boolean copyLost, boolean current) {
+    Replica replica =
+        new Replica(new StreamView(stream, hashKey, loop.nanoTime()), copyLost, current);
+    replica.predatesDisk = lostDisk || copyLost;
+    replicas.put(stream, replica);
+    ordered.put(stream, replica);
+    reserve(stream);
+    return replica;
   }
 
   private void change(long stream, Consumer<Replica> change) {
@@ -248,11 +299,7 @@ final class Holdings {
       if (closures.isRetired(stream)) {
         return;
       }
-      long now = loop.nanoTime();
-      replica = new Replica(new StreamView(stream, hashKey, now), wiped, knowsAllStreams);
-      replicas.put(stream, replica);
-      ordered.put(stream, replica);
-      reserve(stream);
+      replica = add(stream, wiped, knowsAllStreams);
     }
     change.accept(replica);
   }

@@ -47,6 +47,9 @@ final class Journal {
   private int checkpointSize;
   private boolean failing;
 
+  /** Whether the last segment ends in a bad frame. In any other, that would count as damage. */
+  private boolean tornTail;
+
   Journal(Disk disk, Loop loop, Holdings holdings, boolean keepAll) {
     this.disk = disk;
     this.loop = loop;
@@ -133,7 +136,7 @@ final class Journal {
   }
 
   private void write(Out entries) throws IOException {
-    if (size >= fullSize()) {
+    if (size >= fullSize() && !tornTail) {
       segment++;
       size = 0;
     }
@@ -155,6 +158,7 @@ final class Journal {
       startLengths.put(segment, holdings.checkpointed());
     }
     size += frames.size();
+    tornTail = false;
   }
 
   private long fullSize() {
@@ -182,6 +186,7 @@ final class Journal {
         }
       }
       if (segment == last) {
+        tornTail = size < bytes.length;
         return;
       }
       if (size == 0 || size < bytes.length) {

@@ -8,9 +8,11 @@ import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Codec;
 import io.ledgerwatch.harness.log.format.Cursor;
 import io.ledgerwatch.harness.log.format.LogEntry;
+import io.ledgerwatch.harness.log.format.Stint;
 import io.ledgerwatch.harness.log.protocol.Append;
 import io.ledgerwatch.harness.log.protocol.Listing;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
+import io.ledgerwatch.harness.log.protocol.Resting;
 import io.ledgerwatch.harness.log.protocol.Sealed;
 import io.ledgerwatch.harness.log.search.IntentLogAnswers;
 import io.ledgerwatch.wire.In;
@@ -24,7 +26,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /**
  * One of the three nodes of a log group. It has no leader and takes no decisions: it stores what
@@ -65,10 +66,14 @@ public final class LogNode {
     journal = new Journal(disk, loop, holdings, spec.keepLog());
     Standing standing = new Standing(disk);
     restored = !standing.isOwn();
+    if (restored || holdings.wiped()) {
+      holdings.lostDisk();
+    }
     catchUp = new CatchUp(peers, network, loop, holdings, journal, standing);
     LogCalls.serve(network, loop, LogCalls.BEGIN, this::begin);
     LogCalls.serve(network, loop, LogCalls.EPOCH, this::epoch);
     LogCalls.serve(network, loop, LogCalls.CLAIM, this::claim);
+    LogCalls.serve(network, loop, LogCalls.RESUME, this::resume);
     LogCalls.serve(network, loop, LogCalls.APPEND, this::append);
     LogCalls.serve(network, loop, LogCalls.LIST, this::list);
     LogCalls.serve(network, loop, LogCalls.FETCH, catchUp::handOver);
@@ -123,7 +128,40 @@ public final class LogNode {
     // A grant that the disk refused is not among the holdings, yet it cannot be made again.
     int lastGranted = Streams.epoch(granted.getOrDefault(worker, 0L));
     reply.unsigned(Math.max(holdings.highestEpoch(worker), lastGranted));
-    return CompletableFuture.completedFuture(reply);
+    List<Resting> resting = new ArrayList<>();
+    for (Replica replica : holdings.of(worker)) {
+      // Until it has heard its peers, the node may have forgotten that it granted the next stint.
+      if (catchUp.knowsSeals() && holdings.rests(replica)) {
+        Cursor end = replica.view.records().head().cursor();
+        Closure opening = holdings.complete(replica.view.closure()).next(end);
+        replica.succession.offer(opening.stint().number());
+        resting.add(new Resting(opening, end));
+      }
+    }
+    return CompletableFuture.completedFuture(Codec.write(reply, resting, Resting::write));
+  }
+
+  /** Grants a stint that this incarnation has offered, and answers with the unverified records. */
+  private CompletableFuture<Out> resume(In request) {
+    requireIncarnation(request.fixed());
+    long mark = request.fixed();
+    Closure opening = (Closure) LogEntry.read(request);
+    Stint next = opening.stint();
+    Replica replica = holdings.get(opening.stream());
+    // The other node of the pair may have told this one of the stint already.
+    if (replica == null
+        || replica.view.length() != next.since()
+        || !(replica.view.stint().number() == next.number()
+            ? !replica.sealed
+            : replica.view.stint().number() + 1 == next.number() && holdings.rests(replica))
+        || !replica.succession.grant(next.number(), mark)) {
+      throw LogCalls.refusal(Streams.name(opening.stream()) + " does not rest");
+    }
+    Out reply = new Out().unsigned(replica.view.verified());
+    replica.view.records().piece(0, Integer.MAX_VALUE, true).write(reply);
+    return journal
+        .record(holdings.closures().isNews(opening) ? List.of(opening) : List.of())
+        .thenApply(applied -> reply);
   }
 
   private CompletableFuture<Out> claim(In request) {
@@ -146,11 +184,10 @@ public final class LogNode {
     if (!holdings.births().admit(births)) {
       throw LogCalls.refusal("the node holds another stream with that id");
     }
+    List<LogEntry> entries = new ArrayList<>(holdings.unwritten(births).toList());
+    request.parts().forEach(part -> take(part, entries));
     return journal
-        .record(
-            Stream.concat(
-                    holdings.unwritten(births), request.parts().stream().map(Append.Part::piece))
-                .toList())
+        .record(entries)
         .thenApply(
             applied -> {
               List<Append.Ack> acks = new ArrayList<>(births.size());
@@ -160,13 +197,41 @@ public final class LogNode {
   }
 
   /**
+   * Adds the entries that a part comes to. Records that are not taken never reach the disk, as a
+   * later stint may have others at their offsets.
+   */
+  private void take(Append.Part part, List<LogEntry> entries) {
+    LogEntry.Piece piece = part.piece();
+    Replica replica = holdings.get(piece.stream());
+    int stint = part.birth().stint();
+    int known = holdings.closures().of(piece.stream()).stint().number();
+    if (stint < known || holdings.closures().isRetired(piece.stream())) {
+      return;
+    }
+    long length = replica == null ? 0 : replica.view.length();
+    if (stint > known) {
+      entries.add(Closure.opening(piece.stream(), Stint.of(stint, part.since())));
+    } else if (replica != null && replica.sealed) {
+      return;
+    }
+    if (piece.offset() <= length || piece.base() != null) {
+      entries.add(piece.asCopy());
+      if (replica != null && piece.end() > length) {
+        replica.silentTicks = 0;
+      }
+    } else if (replica == null) {
+      entries.add(LogEntry.Piece.empty(piece.stream(), null));
+    }
+  }
+
+  /**
    * Says what the writer may rely on.
    *
    * @param addressed whether the writer knew of this node's last restart when it sent the part
    */
   private Append.Ack acknowledge(Append.Part part, boolean addressed) {
     Replica replica = holdings.get(part.piece().stream());
-    if (replica == null) {
+    if (replica == null || replica.view.stint().number() != part.birth().stint()) {
       return Append.Ack.RETIRED;
     }
     if (replica.sealed) {
@@ -218,23 +283,45 @@ public final class LogNode {
    * stream, unless its writer may be alive: only the writer's own disk vouches for anything.
    */
   private CompletableFuture<Out> handIn(In request) {
-    long stream = request.unsigned();
+    Closure opening = Closure.opening(request.unsigned());
+    long stream = opening.stream();
     long wholeBelow = request.unsigned();
+    List<Transfer> told = Codec.transfers(request);
     Replica replica = holdings.get(stream);
     Closure known = holdings.closures().of(stream);
+    int ahead = opening.stint().number() - known.stint().number();
+    if (ahead < 0) {
+      // A later stint begins only when the log has all replies.
+      return CompletableFuture.completedFuture(new Out().flag(true));
+    }
+    if (ahead > 0 && known.retiredAt() == null) {
+      return handInAhead(opening, wholeBelow, told);
+    }
     Cursor end =
         replica != null && replica.view.closed()
             ? replica.view.records().head().cursor()
             : known.retiredAt();
     if (end != null) {
       long intents = end.nextSequence();
-      Closure closure = known.withReplies(Codec.transfers(request), intents, wholeBelow >= intents);
+      Closure closure = known.withReplies(told, intents, wholeBelow >= intents);
       return journal.record(List.of(closure)).thenApply(applied -> new Out().flag(true));
     }
     boolean seals = replica == null || (!replica.sealed && wholeBelow > 0);
     return journal
         .record(seals ? List.of(new LogEntry.Seal(stream)) : List.of())
         .thenApply(applied -> new Out().flag(false));
+  }
+
+  /** The node has missed or forgotten this stint. Or it was never granted, and has no transfer. */
+  private CompletableFuture<Out> handInAhead(
+      Closure opening, long wholeBelow, List<Transfer> told) {
+    Replica replica = holdings.get(opening.stream());
+    long intents = replica == null ? 0 : replica.view.counts().recorded();
+    boolean empty =
+        wholeBelow <= intents && told.stream().allMatch(one -> one.sequence() < intents);
+    return journal
+        .record(empty ? List.of() : List.of(opening, new LogEntry.Seal(opening.stream())))
+        .thenApply(applied -> new Out().flag(empty));
   }
 
   private void requireIncarnation(long incarnation) {

@@ -6,11 +6,8 @@ import io.ledgerwatch.harness.log.stream.StreamView;
 
 /** One log node's copy of one stream, and how far the node can answer for it. */
 final class Replica {
-
-  /** How long a stream stays once it is closed and verified, for a third node or a new leader. */
-  private static final int LINGER_TICKS = 40;
-
   final StreamView view;
+  final Succession succession = new Succession();
   boolean sealed;
 
   /** See {@link LogEntry.CopyLost}. */
@@ -22,10 +19,11 @@ final class Replica {
   /** Whether the writer has shown this incarnation that it holds all there is. */
   boolean confirmed;
 
+  /** Whether the stint may have begun before the node lost a disk. */
+  boolean predatesDisk;
+
   /** The node's ticks since the writer last added to it. A pause of the node adds none. */
   int silentTicks;
-
-  private int finishedTicks;
 
   Replica(StreamView view, boolean copyLost, boolean current) {
     this.view = view;
@@ -45,18 +43,26 @@ final class Replica {
     if (closed || (current && !sealed && !silent())) {
       view.records().trim(view.verified(), Long.MAX_VALUE, nowNanos);
     }
-    boolean finished =
-        closed && view.counts().unknown() == 0 && view.verified() >= view.counts().recorded();
-    finishedTicks = finished ? Math.min(finishedTicks + 1, LINGER_TICKS) : 0;
   }
 
-  boolean canRetire() {
-    return finishedTicks >= LINGER_TICKS;
+  /** Whether it is closed, and every transfer is verified. */
+  boolean isFinished() {
+    return view.closed()
+        && view.counts().unknown() == 0
+        && view.verified() >= view.counts().recorded();
+  }
+
+  void beginStint() {
+    sealed = false;
+    succession.beginStint(confirmed);
+    confirmed = false;
+    silentTicks = 0;
   }
 
   Listing.Status status() {
     return new Listing.Status(
         view.stream(),
+        view.stint(),
         view.length(),
         view.counts(),
         view.firstUnknown(),
@@ -66,6 +72,7 @@ final class Replica {
         current,
         copyLost && !current,
         silent(),
-        confirmed || view.records().head().ended() || view.closure().handedIn());
+        confirmed || view.ended() || view.closure().handedIn(),
+        succession.status(this));
   }
 }

@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.log.protocol;
 
 import io.ledgerwatch.harness.log.format.Codec;
 import io.ledgerwatch.harness.log.format.LogEntry;
+import io.ledgerwatch.harness.log.format.Stint;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.util.List;
@@ -19,7 +20,11 @@ public record Append(long incarnation, List<Part> parts) {
             in,
             from ->
                 new Part(
-                    (LogEntry.Piece) LogEntry.read(from), from.fixed(), from.flag(), from.flag())));
+                    (LogEntry.Piece) LogEntry.read(from),
+                    from.fixed(),
+                    from.unsigned(),
+                    from.flag(),
+                    from.flag())));
   }
 
   public Out write() {
@@ -29,7 +34,7 @@ public record Append(long incarnation, List<Part> parts) {
         parts,
         (part, out) -> {
           part.piece().write(out);
-          out.fixed(part.mark()).flag(part.fresh()).flag(part.last());
+          out.fixed(part.mark()).unsigned(part.since()).flag(part.fresh()).flag(part.last());
         });
   }
 
@@ -37,10 +42,11 @@ public record Append(long incarnation, List<Part> parts) {
    * The records of one stream.
    *
    * @param mark as in {@link LogEntry.Birth}
-   * @param fresh whether the stream was opened during that incarnation
+   * @param since as in {@link Stint}
+   * @param fresh whether the stint was opened during that incarnation
    * @param last whether the writer has no record after these
    */
-  public record Part(LogEntry.Piece piece, long mark, boolean fresh, boolean last) {
+  public record Part(LogEntry.Piece piece, long mark, long since, boolean fresh, boolean last) {
     public LogEntry.Birth birth() {
       return new LogEntry.Birth(piece.stream(), mark);
     }

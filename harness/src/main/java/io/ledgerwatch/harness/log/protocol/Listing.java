@@ -1,13 +1,16 @@
 package io.ledgerwatch.harness.log.protocol;
 
 import io.ledgerwatch.audit.Counts;
+import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Codec;
 import io.ledgerwatch.harness.log.format.LogEntry;
+import io.ledgerwatch.harness.log.format.Stint;
 import io.ledgerwatch.harness.log.stream.Closures;
 import io.ledgerwatch.harness.log.stream.StreamView;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +77,27 @@ public record Listing(
   }
 
   /**
+   * What a node knows that bears on a stream's next stint.
+   *
+   * @param agreed whether all three nodes were seen to have closed this stint at this length
+   * @param remembered whether the stream's end is known from a node that heard its writer and has
+   *     run since, or from a line of such nodes. Disks alone may all have gone back
+   * @param neverLonger whether the node's disk cannot have held more of this stint than it does
+   * @param spent as in {@link Closure#spent}
+   */
+  public record Rest(boolean agreed, boolean remembered, boolean neverLonger, boolean spent) {
+    static final Rest NONE = new Rest(false, false, false, false);
+
+    private static Rest read(In in) {
+      return new Rest(in.flag(), in.flag(), in.flag(), in.flag());
+    }
+
+    private void write(Out out) {
+      out.flag(agreed).flag(remembered).flag(neverLonger).flag(spent);
+    }
+  }
+
+  /**
    * One stream on one node.
    *
    * @param firstUnknown every intent below this sequence number has a definite outcome there
@@ -82,9 +106,11 @@ public record Listing(
    * @param copyLost as in {@link LogEntry.CopyLost}
    * @param silent whether its writer has sent nothing for so long that it is taken for gone
    * @param vouched whether more than this node's disk says that the copy lacks no end
+   * @param rest how far the node is from granting a further stint
    */
   public record Status(
       long stream,
+      Stint stint,
       long length,
       Counts counts,
       long firstUnknown,
@@ -94,7 +120,8 @@ public record Listing(
       boolean current,
       boolean copyLost,
       boolean silent,
-      boolean vouched) {
+      boolean vouched,
+      Rest rest) {
     /** The copy that knows most comes last. */
     public static final Comparator<Status> KNOWLEDGE =
         Comparator.comparingLong(Status::length)
@@ -105,6 +132,7 @@ public record Listing(
     public static Status of(StreamView view) {
       return new Status(
           view.stream(),
+          view.stint(),
           view.length(),
           view.counts(),
           view.firstUnknown(),
@@ -114,12 +142,14 @@ public record Listing(
           false,
           false,
           false,
-          false);
+          false,
+          Rest.NONE);
     }
 
     public static Status read(In in) {
       return new Status(
           in.unsigned(),
+          Stint.of(in.count(), in.unsigned()),
           in.unsigned(),
           Codec.counts(in),
           in.unsigned(),
@@ -129,7 +159,8 @@ public record Listing(
           in.flag(),
           in.flag(),
           in.flag(),
-          in.flag());
+          in.flag(),
+          Rest.read(in));
     }
 
     /**
@@ -147,9 +178,35 @@ public record Listing(
     }
 
     public void write(Out out) {
-      Codec.write(out.unsigned(stream).unsigned(length), counts);
+      out.unsigned(stream).unsigned(stint.number()).unsigned(stint.since());
+      Codec.write(out.unsigned(length), counts);
       out.unsigned(firstUnknown).unsigned(verified);
       out.flag(closed).flag(sealed).flag(current).flag(copyLost).flag(silent).flag(vouched);
+      rest.write(out);
+    }
+
+    /** A disk that comes back can have unrecorded intents where a later stint has others. */
+    public boolean fits(Stint latest) {
+      return stint.number() >= latest.number() || length <= latest.since();
+    }
+
+    /** What it is worth once a later stint has begun, of which its node has not heard. */
+    Status before(Stint later) {
+      boolean fits = fits(later);
+      return new Status(
+          stream,
+          later,
+          fits ? length : 0,
+          fits ? counts : Counts.ZERO,
+          fits ? firstUnknown : 0,
+          verified,
+          false,
+          false,
+          fits && current,
+          copyLost,
+          false,
+          false,
+          Rest.NONE);
     }
   }
 
@@ -159,6 +216,50 @@ public record Listing(
     return known != null
         ? known
         : new Status(
-            stream, 0, Counts.ZERO, 0, 0, false, false, knowsAllStreams, wiped, false, false);
+            stream,
+            Stint.FIRST,
+            0,
+            Counts.ZERO,
+            0,
+            0,
+            false,
+            false,
+            knowsAllStreams,
+            wiped,
+            false,
+            false,
+            Rest.NONE);
+  }
+
+  /** The listings, with each stream as of the latest stint that any of them has. */
+  public static Map<String, Listing> atLatestStints(Map<String, Listing> listings) {
+    Map<Long, Stint> latest = new HashMap<>();
+    listings.values().stream()
+        .flatMap(listing -> listing.streams.values().stream())
+        .filter(status -> status.stint().number() > 0)
+        .forEach(
+            status ->
+                latest.merge(
+                    status.stream(), status.stint(), (a, b) -> a.number() >= b.number() ? a : b));
+    Map<String, Listing> all = new LinkedHashMap<>();
+    listings.forEach((node, listing) -> all.put(node, listing.at(latest)));
+    return all;
+  }
+
+  private Listing at(Map<Long, Stint> latest) {
+    List<Status> behind =
+        streams.values().stream()
+            .filter(
+                one ->
+                    one.stint().number() < latest.getOrDefault(one.stream(), Stint.FIRST).number())
+            .toList();
+    if (behind.isEmpty()) {
+      return this;
+    }
+    Map<Long, Status> known = new LinkedHashMap<>(streams);
+    behind.forEach(
+        one -> known.put(one.stream(), one.before(latest.getOrDefault(one.stream(), Stint.FIRST))));
+    return new Listing(
+        incarnation, knowsAllStreams, wiped, restored, clashed, known, changes, births);
   }
 }

@@ -15,11 +15,14 @@ public final class LogCalls {
   /** From a lead auditor: nothing has been recorded yet. */
   public static final Method BEGIN = new Method("log.begin");
 
-  /** From a worker: asks for the highest epoch granted to it. */
+  /** From a worker: asks for the highest epoch granted to it, and its streams that rest. */
   public static final Method EPOCH = new Method("log.epoch");
 
   /** From a worker: asks for a stream id. */
   public static final Method CLAIM = new Method("log.claim");
+
+  /** From a worker: asks for the next stint of a stream that rests. */
+  public static final Method RESUME = new Method("log.resume");
 
   /** From a worker: see {@link Append}. */
   public static final Method APPEND = new Method("log.append");

@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Codec;
 import io.ledgerwatch.harness.log.format.LogEntry;
+import io.ledgerwatch.harness.log.format.Stint;
 import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Out;
 import java.util.LinkedHashMap;
@@ -29,9 +30,19 @@ public record Sealed(long incarnation, boolean unbroken, Map<Long, Copy> streams
   }
 
   /** Whether this node's copy of a stream is known to lack nothing that it ever had. */
-  public boolean witnesses(long stream) {
+  public boolean witnesses(long stream, Stint stint) {
     Copy copy = streams.get(stream);
-    return unbroken || (copy != null && copy.status().vouched());
+    return unbroken || (copy != null && copy.stint() == stint.number() && copy.status().vouched());
+  }
+
+  /** Less the streams that have begun another stint since an earlier answer. */
+  public Sealed inStintsOf(Sealed earlier) {
+    Map<Long, Copy> same = new LinkedHashMap<>(streams);
+    same.values()
+        .removeIf(
+            copy ->
+                earlier.streams.getOrDefault(copy.status().stream(), copy).stint() != copy.stint());
+    return new Sealed(incarnation, unbroken, same);
   }
 
   public Out write() {
@@ -50,5 +61,9 @@ public record Sealed(long incarnation, boolean unbroken, Map<Long, Copy> streams
    * @param open the intents that its writer gave no definite outcome
    * @param known what the node can add to the stream's closure
    */
-  public record Copy(Listing.Status status, List<Transfer> open, Closure known) {}
+  public record Copy(Listing.Status status, List<Transfer> open, Closure known) {
+    public int stint() {
+      return status.stint().number();
+    }
+  }
 }

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -87,7 +88,7 @@ final class Closer {
         (node, before) -> {
           Sealed after = second.get(node);
           if (after != null && after.incarnation() == before.incarnation()) {
-            steady.add(after);
+            steady.add(after.inStintsOf(before));
           }
         });
     return steady;
@@ -114,10 +115,11 @@ final class Closer {
         copies(stream, answers).stream()
             .map(Sealed.Copy::known)
             .reduce(Closure.none(stream), Closure::merge);
-    boolean witnessed = answers.stream().filter(answer -> answer.witnesses(stream)).count() >= 2;
+    boolean witnessed =
+        answers.stream().filter(answer -> answer.witnesses(stream, known.stint())).count() >= 2;
     List<Transfer> unsettled =
         copy.open().stream()
-            .map(open -> known.settlements().getOrDefault(open.sequence(), open))
+            .map(open -> Objects.requireNonNullElse(known.settlement(open.sequence()), open))
             .filter(one -> one.outcome() == Outcome.UNKNOWN)
             .toList();
     loop.when(
@@ -126,7 +128,7 @@ final class Closer {
             : settler.settle(unsettled),
         (settlements, storeOutOfReach) -> {
           if (storeOutOfReach == null) {
-            Closure closure = known.merge(Closure.of(stream, copy.status().length(), settlements));
+            Closure closure = known.closedAt(copy.status().length(), settlements);
             keep(List.of(witnessed ? closure : closure.withUnwitnessedEnd()))
                 .thenRun(() -> done.complete(null));
           } else {
@@ -136,10 +138,14 @@ final class Closer {
     return done;
   }
 
+  /** Those in the latest stint. A node that has not heard of it has not sealed it. */
   private static List<Sealed.Copy> copies(long stream, Collection<Sealed> answers) {
-    return answers.stream()
-        .flatMap(answer -> Stream.ofNullable(answer.streams().get(stream)))
-        .toList();
+    List<Sealed.Copy> all =
+        answers.stream()
+            .flatMap(answer -> Stream.ofNullable(answer.streams().get(stream)))
+            .toList();
+    int latest = all.stream().mapToInt(Sealed.Copy::stint).max().orElse(0);
+    return all.stream().filter(copy -> copy.stint() == latest).toList();
   }
 
   /** A node whose copy is shorter than the closure fetches the rest from its peers. */

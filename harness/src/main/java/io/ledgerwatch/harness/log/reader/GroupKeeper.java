@@ -8,6 +8,7 @@ import io.ledgerwatch.harness.log.IntentLogKeeper;
 import io.ledgerwatch.harness.log.Settler;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Cursor;
+import io.ledgerwatch.harness.log.format.Unheard;
 import io.ledgerwatch.harness.log.protocol.Listing;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
 import io.ledgerwatch.harness.log.protocol.Poll;
@@ -43,6 +44,7 @@ final class GroupKeeper {
   private final Poll poll;
   private final Lister lister;
   private final Closer closer;
+  private final ClosureSums sums = new ClosureSums();
   private Map<Long, Long> verified = Map.of();
   private Counts lastCounts = Counts.ZERO;
 
@@ -95,7 +97,7 @@ final class GroupKeeper {
     List<Closure> excuses =
         everyGroup.stream()
             .filter(lister::holds)
-            .map(stream -> Closure.none(stream).excuse())
+            .map(stint -> Closure.opening(stint).excuse())
             .toList();
     if (!excuses.isEmpty()) {
       closer.keep(excuses);
@@ -112,20 +114,20 @@ final class GroupKeeper {
   private IntentLogKeeper.LogStatus status(GroupView view) {
     Counts counts = view.counts();
     Map<Long, Long> ends = view.ends();
-    List<Closure> unheard = new ArrayList<>();
+    List<Unheard> unheard = new ArrayList<>();
     List<Dispute> disputes = new ArrayList<>();
     long answeredLate = 0;
-    for (Closure closure : lister.closures().all()) {
-      answeredLate += closure.settlements().size() - closure.unheard().size();
-      Cursor end = closure.retiredAt();
+    for (ClosureSums.Sum sum : sums.of(lister.closures().all())) {
+      answeredLate += sum.answeredLate();
+      counts = counts.plus(sum.retired());
+      Cursor end = sum.closure().retiredAt();
       if (end != null) {
-        counts = counts.plus(closure.counts(end.counts(), end.open()));
-        ends.put(closure.stream(), end.nextSequence());
+        ends.put(sum.closure().stream(), end.nextSequence());
       }
-      if (closure.awaitsReplies()) {
-        unheard.add(closure);
+      if (sum.awaited() != null) {
+        unheard.add(sum.awaited());
       }
-      disputes.addAll(closure.disputes());
+      disputes.addAll(sum.disputes());
     }
     if (view.hasEveryStream() || counts.recorded() >= lastCounts.recorded()) {
       lastCounts = counts;

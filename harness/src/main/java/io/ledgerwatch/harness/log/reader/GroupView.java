@@ -19,8 +19,8 @@ final class GroupView {
   private final Map<Long, List<Listing.Status>> copies = new TreeMap<>();
 
   GroupView(Map<String, Listing> listings, Closures closures) {
-    this.listings = listings;
-    for (Listing listing : listings.values()) {
+    this.listings = Listing.atLatestStints(listings);
+    for (Listing listing : this.listings.values()) {
       for (Listing.Status status : listing.streams().values()) {
         if (!closures.isRetired(status.stream())) {
           copies.computeIfAbsent(status.stream(), stream -> new ArrayList<>()).add(status);

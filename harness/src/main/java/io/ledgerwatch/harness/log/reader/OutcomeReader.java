@@ -1,6 +1,7 @@
 package io.ledgerwatch.harness.log.reader;
 
 import io.ledgerwatch.audit.IntentLogReader;
+import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Codec;
 import io.ledgerwatch.harness.log.protocol.Listing;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
@@ -74,12 +75,19 @@ final class OutcomeReader {
     holders.forEach(
         (holder, listing) -> {
           for (Listing.Status status : listing.streams().values()) {
-            if (lister.holds(status.stream()) && !lister.closures().isRetired(status.stream())) {
+            if (isOfUse(status)) {
               sources.merge(status.stream(), new Source(holder, status), OutcomeReader::better);
             }
           }
         });
     return sources;
+  }
+
+  private boolean isOfUse(Listing.Status status) {
+    Closure closure = lister.closures().of(status.stream());
+    return lister.holds(status.stream())
+        && closure.retiredAt() == null
+        && status.fits(closure.stint());
   }
 
   private static Source better(Source one, Source other) {

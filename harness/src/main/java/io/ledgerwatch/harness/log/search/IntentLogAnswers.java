@@ -27,6 +27,14 @@ public final class IntentLogAnswers {
     /** A stream that is in memory. */
     @Nullable StreamView view(long stream);
 
+    /**
+     * Only intents below this sequence number are told of. A later stint can give the number of one
+     * that was never recorded to another.
+     */
+    default long recordedBelow(long stream) {
+      return Long.MAX_VALUE;
+    }
+
     /** Takes each search to the end of its stream, and finishes it. */
     CompletableFuture<Void> run(List<? extends Search> searches);
   }
@@ -61,7 +69,9 @@ public final class IntentLogAnswers {
             (stream, from) -> {
               StreamView view = holder.view(stream);
               if (view != null) {
-                parts.add(view.outcomes(from, MAX_OUTCOMES));
+                long first = Math.max(from, view.records().base().nextSequence());
+                long count = Math.max(0, holder.recordedBelow(stream) - first);
+                parts.add(view.outcomes(from, (int) Math.min(count, MAX_OUTCOMES)));
               }
             });
     Out reply = new Out(parts.stream().mapToInt(part -> 32 + 7 * part.states().length).sum());

@@ -14,8 +14,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * The closures of one group's streams, for the whole run. Each change has a number, so that others
- * can ask for just what they have not seen.
+ * The latest closure of each of one group's streams. Each change has a number, so that others can
+ * ask for just what they have not seen.
  */
 public final class Closures {
   /** About how many transfers and streams one page of changes holds. */
@@ -64,8 +64,10 @@ public final class Closures {
 
   /** Merges it with what is known of its stream, and returns the result. */
   public Closure add(Closure closure) {
-    if (isNews(closure)) {
-      Kept kept = new Kept(of(closure.stream()).merge(closure), ++lastChange);
+    Closure known = of(closure.stream());
+    Closure merged = known.merge(closure);
+    if (!merged.equals(known)) {
+      Kept kept = new Kept(merged, ++lastChange);
       Kept before = byStream.put(closure.stream(), kept);
       if (before != null) {
         byChange.remove(before.change());
@@ -93,7 +95,8 @@ public final class Closures {
       }
       page.add(next.getValue());
       through = next.getKey();
-      size += 2 + 2 * next.getValue().settlements().size();
+      size +=
+          2 + 2 * next.getValue().settlements().size() + next.getValue().stint().inherited().size();
     }
     return new Changes(page, through, through < lastChange);
   }

@@ -94,7 +94,7 @@ public final class OutcomeIndex implements Decoder.Sink {
         stream,
         start,
         Math.min(firm, zero + end),
-        closed && zero + end == next,
+        closed && start <= next && zero + end == next,
         Arrays.copyOfRange(states, begin, end),
         Arrays.copyOfRange(positions, begin, end),
         Arrays.copyOfRange(digests, begin, end));

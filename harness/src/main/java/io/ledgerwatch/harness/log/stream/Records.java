@@ -63,9 +63,6 @@ public final class Records {
 
   /** Takes the next whole records. */
   public void append(In records) {
-    if (decoder.ended()) {
-      return;
-    }
     tail.add(records.array(), records.skip(0), records.remaining());
     decoder.read(records);
     if (tail.size() >= BLOCK_BYTES) {

@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Cursor;
 import io.ledgerwatch.harness.log.format.LogEntry;
+import io.ledgerwatch.harness.log.format.Stint;
 import java.util.List;
 
 /**
@@ -62,12 +63,21 @@ public final class StreamView {
     verified = Math.max(verified, sequence);
   }
 
+  public Stint stint() {
+    return closure.stint();
+  }
+
+  /** Whether the writer of the latest stint has ended it. */
+  public boolean ended() {
+    return records.head().ended() && length() > stint().since();
+  }
+
   /** Whether nothing more is to be done for it. An intent whose slot could not tell stays open. */
   public boolean closed() {
-    return records.head().ended()
+    return ended()
         || (length() >= closure.length()
             && records.head().open().stream()
-                .allMatch(open -> closure.settlements().containsKey(open.sequence())));
+                .allMatch(open -> closure.settlement(open.sequence()) != null));
   }
 
   /** The intents that the records leave open, each as the closure has it. */
@@ -77,12 +87,12 @@ public final class StreamView {
 
   public Counts counts() {
     Counts logged = records.head().counts();
-    return closure.settlements().isEmpty() ? logged : closure.counts(logged, records.head().open());
+    return closure.settlesAny() ? closure.counts(logged, records.head().open()) : logged;
   }
 
   /** Every intent with a lower sequence number has a definite outcome here. */
   public long firstUnknown() {
-    if (closure.settlements().isEmpty()) {
+    if (!closure.settlesAny()) {
       return records.head().firstOpen();
     }
     return open().stream()
@@ -96,7 +106,7 @@ public final class StreamView {
   public IntentLogReader.Outcomes outcomes(long from, int maxCount) {
     IntentLogReader.Outcomes read =
         records.index().read(stream(), from, maxCount, firstUnknown(), closed());
-    if (!closure.settlements().isEmpty()) {
+    if (closure.settlesAny()) {
       for (Transfer open : open()) {
         long at = open.sequence() - read.first();
         if (at >= 0 && at < read.states().length) {

@@ -104,6 +104,7 @@ final class AppendSender {
     return new Append.Part(
         piece,
         writer.birth().mark(),
+        writer.view().stint().since(),
         progress.openedUnder == incarnation,
         piece.end() == records.length());
   }

@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.log.writer;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.log.format.Codec;
+import io.ledgerwatch.harness.log.format.Stint;
 import io.ledgerwatch.harness.log.protocol.Epochs;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
 import io.ledgerwatch.harness.log.protocol.Poll;
@@ -26,8 +27,8 @@ public record Courier(RunSpec spec, Network network, Loop loop) {
    */
   public CompletableFuture<Void> handIn(Testimony testimony) {
     CompletableFuture<Void> done = new CompletableFuture<>();
-    Out request = new Out().unsigned(testimony.stream()).unsigned(testimony.wholeBelow());
-    int group = new Epochs(spec.logGroups().size()).group(testimony.stream());
+    Out request = new Out().unsigned(testimony.stint()).unsigned(testimony.wholeBelow());
+    int group = new Epochs(spec.logGroups().size()).group(Stint.streamOf(testimony.stint()));
     persist(spec.logGroups().get(group), Codec.writeTransfers(request, testimony.told()), done);
     return done;
   }

@@ -5,10 +5,15 @@ import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.StreamIds;
+import io.ledgerwatch.harness.log.StreamWriter;
 import io.ledgerwatch.harness.log.Testimony;
+import io.ledgerwatch.harness.log.format.Codec;
+import io.ledgerwatch.harness.log.format.LogEntry;
 import io.ledgerwatch.harness.log.protocol.Epochs;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
 import io.ledgerwatch.harness.log.protocol.Poll;
+import io.ledgerwatch.harness.log.protocol.Resting;
+import io.ledgerwatch.harness.log.stream.StreamView;
 import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Network;
 import io.ledgerwatch.wire.Out;
@@ -24,7 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Gets a stream id that was never used, from two nodes of one group. */
+/** Gets a stream from two nodes of one group: one that rests, or else an id that was never used. */
 final class Opener {
   /** A third answer makes that node count for the stream at once, so it is worth a short wait. */
   private static final Duration GRACE = Duration.ofMillis(20);
@@ -35,13 +40,17 @@ final class Opener {
   private static final int LEAPS = 512;
 
   /**
-   * A granted id.
+   * A granted stint.
    *
-   * @param incarnations of each node of the group before the stream was there; 0 if not known
+   * @param view the stream so far
+   * @param mark as in {@link LogEntry.Birth}
+   * @param incarnations of each node of the group that had all of it before the stint was there; 0
+   *     if not known
    */
-  record Grant(long stream, List<Long> incarnations) {}
+  record Grant(StreamView view, StreamWriter.Start start, long mark, List<Long> incarnations) {}
 
-  private record Offer(long incarnation, boolean wiped, boolean unbroken, int highestEpoch) {}
+  record Offer(
+      long incarnation, boolean wiped, boolean unbroken, int highestEpoch, List<Resting> resting) {}
 
   private final RunSpec spec;
   private final Epochs epochs;
@@ -70,18 +79,24 @@ final class Opener {
 
   /** Makes one attempt, and gives its result on the loop. */
   void open(int worker, StreamIds ids, int group, Consumer<Optional<Grant>> done) {
+    // An offer that was made before the last replies came in may not know of a dispute.
+    Set<Long> busy = ids.busy().apply(worker);
     Poll.Question<Offer> question =
         new Poll.Question<>(
             LogCalls.EPOCH,
             new Out().unsigned(worker),
             LogCalls.READ_TIMEOUT,
             GRACE,
-            in -> new Offer(in.fixed(), in.flag(), in.flag(), in.count()));
+            in ->
+                new Offer(
+                    in.fixed(), in.flag(), in.flag(), in.count(), Codec.list(in, Resting::read)));
     loop.when(
         new Poll(network, loop).ask(spec.logGroups().get(group), question, Opener::enough),
         (offers, never) -> {
           if (enough(offers)) {
-            choose(worker, ids, group, offers, done);
+            new Resumer(
+                    spec, network, loop, spec.logGroups().get(group), offers, this::abandon, done)
+                .tryOrElse(ids, busy, () -> choose(worker, ids, group, offers, done));
           } else {
             done.accept(Optional.empty());
           }
@@ -120,8 +135,7 @@ final class Opener {
             .anyMatch(offer -> offer != null && offer.unbroken());
     int above = above(worker, highest, unbroken, within);
     long stream = epochs.next(worker, group, ranked.get(0), ranked.get(1), above, within.through());
-    Runnable claim =
-        () -> claim(new Grant(stream, incarnations), nodes, ranked.subList(0, 2), done);
+    Runnable claim = () -> claim(stream, incarnations, nodes, ranked.subList(0, 2), done);
     if (unbroken) {
       claim.run();
       return;
@@ -142,7 +156,11 @@ final class Opener {
   }
 
   private void claim(
-      Grant grant, List<String> nodes, List<Integer> pair, Consumer<Optional<Grant>> done) {
+      long stream,
+      List<Long> incarnations,
+      List<String> nodes,
+      List<Integer> pair,
+      Consumer<Optional<Grant>> done) {
     CompletableFuture<?>[] claims =
         pair.stream()
             .map(
@@ -150,27 +168,36 @@ final class Opener {
                     network.call(
                         nodes.get(i),
                         LogCalls.CLAIM,
-                        new Out().fixed(grant.incarnations().get(i)).unsigned(grant.stream()),
+                        new Out().fixed(incarnations.get(i)).unsigned(stream),
                         LogCalls.WRITE_TIMEOUT))
             .toArray(CompletableFuture[]::new);
     loop.when(
         CompletableFuture.allOf(claims),
         (granted, failure) -> {
           if (failure != null) {
-            abandon(grant.stream());
+            stayAbove(stream);
+            abandon(new Testimony(stream, List.of(), 0));
           }
-          done.accept(failure == null ? Optional.of(grant) : Optional.empty());
+          done.accept(
+              failure == null ? Optional.of(first(stream, incarnations)) : Optional.empty());
         });
   }
 
+  private Grant first(long stream, List<Long> incarnations) {
+    long now = loop.nanoTime();
+    return new Grant(
+        new StreamView(stream, Hash.key(spec.bank().seed()), now),
+        StreamWriter.Start.of(stream),
+        LogEntry.Birth.markOf(Hash.key(now), 0),
+        incarnations);
+  }
+
   /**
-   * A claim that failed may still have left an empty stream. Until its worker says that it got no
-   * replies there, no loss can be counted exactly. That word counts only for a stream with no
+   * A claim that failed may still have left an empty stint. Until its worker says that it got no
+   * replies there, no loss can be counted exactly. That word counts only for a stint with no
    * intents. One goes at a time, as claims also fail when the log is overloaded.
    */
-  private void abandon(long stream) {
-    stayAbove(stream);
-    Testimony nothing = new Testimony(stream, List.of(), 0);
+  private void abandon(Testimony nothing) {
     abandoned = abandoned.thenCompose(done -> new Courier(spec, network, loop).handIn(nothing));
   }
 

@@ -1,13 +1,12 @@
 package io.ledgerwatch.harness.log.writer;
 
-import io.ledgerwatch.audit.Hash;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.IntentLog;
 import io.ledgerwatch.harness.log.StreamIds;
 import io.ledgerwatch.harness.log.StreamWriter;
 import io.ledgerwatch.harness.log.Testimony;
-import io.ledgerwatch.harness.log.format.LogEntry;
+import io.ledgerwatch.harness.log.format.Stint;
 import io.ledgerwatch.harness.log.protocol.Listing;
 import io.ledgerwatch.harness.log.protocol.LogCalls;
 import io.ledgerwatch.harness.log.search.IntentLogAnswers;
@@ -72,9 +71,9 @@ public final class QuorumLog implements IntentLog {
   }
 
   @Override
-  public CompletableFuture<Void> handIn(long stream, List<Transfer> told, long wholeBelow) {
-    opener.stayAbove(stream);
-    return new Courier(spec, network, loop).handIn(new Testimony(stream, told, wholeBelow));
+  public CompletableFuture<Void> handIn(long stint, List<Transfer> told, long wholeBelow) {
+    opener.stayAbove(Stint.streamOf(stint));
+    return new Courier(spec, network, loop).handIn(new Testimony(stint, told, wholeBelow));
   }
 
   private void open(
@@ -90,7 +89,7 @@ public final class QuorumLog implements IntentLog {
         group,
         grant -> {
           if (grant.isPresent()) {
-            opener.stayAbove(grant.get().stream());
+            opener.stayAbove(grant.get().view().stream());
             opened.complete(groups.computeIfAbsent(group, Group::new).add(grant.get()));
           } else {
             loop.schedule(REOPEN, () -> open(worker, ids, attempt + 1, opened));
@@ -145,6 +144,12 @@ public final class QuorumLog implements IntentLog {
     }
 
     @Override
+    public long recordedBelow(long stream) {
+      QuorumWriter writer = writers.get(stream);
+      return writer == null ? 0 : writer.recordedBelow();
+    }
+
+    @Override
     public CompletableFuture<Void> run(List<? extends Search> searches) {
       for (Search search : searches) {
         StreamView view = view(search.stream());
@@ -170,16 +175,9 @@ public final class QuorumLog implements IntentLog {
     }
 
     QuorumWriter add(Opener.Grant grant) {
-      long hashKey = Hash.key(spec.bank().seed());
-      StreamView view = new StreamView(grant.stream(), hashKey, loop.nanoTime());
-      QuorumWriter writer =
-          new QuorumWriter(
-              view,
-              LogEntry.Birth.markOf(Hash.key(loop.nanoTime())),
-              grant.incarnations(),
-              this::wake);
+      QuorumWriter writer = new QuorumWriter(grant, this::wake);
+      writers.remove(QuorumLog.this.writers.put(writer.stream(), writer));
       writers.add(writer);
-      QuorumLog.this.writers.put(grant.stream(), writer);
       wake();
       return writer;
     }

@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.log.writer;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Streams;
+import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.log.StreamWriter;
 import io.ledgerwatch.harness.log.format.Encoder;
 import io.ledgerwatch.harness.log.format.LogEntry;
@@ -23,7 +24,7 @@ final class QuorumWriter implements StreamWriter {
   /** An idle stream sends nothing, so after so many ticks it asks what has become of it. */
   private static final int IDLE_TICKS = 20;
 
-  private record Sync(long length, CompletableFuture<Void> durable) {}
+  private record Sync(long length, long intents, CompletableFuture<Void> durable) {}
 
   /** What the writer knows of one log node's copy. */
   static final class NodeCopy {
@@ -40,13 +41,15 @@ final class QuorumWriter implements StreamWriter {
     }
   }
 
-  private final Encoder encoder = new Encoder();
+  private final Encoder encoder;
+  private final Start start;
   private final StreamView view;
   private final long mark;
   private final List<NodeCopy> nodes;
   private final Runnable wake;
   private final Deque<Sync> syncs = new ArrayDeque<>();
   private long durable;
+  private long recordedBelow;
   private int waitingTicks;
   private int idleTicks;
   private boolean overBudget;
@@ -55,15 +58,35 @@ final class QuorumWriter implements StreamWriter {
   private boolean retired;
 
   /**
-   * Starts a stream whose id has been granted.
+   * Starts a stint that has been granted.
    *
    * @param wake asks for what was appended to be sent
    */
-  QuorumWriter(StreamView view, long mark, List<Long> openedUnder, Runnable wake) {
-    this.view = view;
-    this.mark = mark;
-    this.nodes = openedUnder.stream().map(NodeCopy::new).toList();
+  QuorumWriter(Opener.Grant grant, Runnable wake) {
+    view = grant.view();
+    start = grant.start();
+    mark = grant.mark();
+    nodes = grant.incarnations().stream().map(NodeCopy::new).toList();
     this.wake = wake;
+    encoder = new Encoder(view.records().head().cursor());
+    durable = view.length();
+    recordedBelow = start.sequence();
+    for (Transfer inherited : view.open()) {
+      if (inherited.settled()) {
+        encoder.outcome(inherited.sequence(), Outcome.UNKNOWN, 0);
+      }
+      encoder.outcome(inherited.sequence(), inherited.outcome(), inherited.version());
+    }
+  }
+
+  @Override
+  public Start start() {
+    return start;
+  }
+
+  /** No intent from this sequence number on can have been sent. */
+  long recordedBelow() {
+    return recordedBelow;
   }
 
   @Override
@@ -122,6 +145,7 @@ final class QuorumWriter implements StreamWriter {
   public CompletableFuture<Void> sync() {
     long length = view.length() + encoder.pendingBytes();
     if (length <= durable) {
+      recordedBelow = encoder.nextSequence();
       return CompletableFuture.completedFuture(null);
     }
     if (sealed) {
@@ -129,7 +153,7 @@ final class QuorumWriter implements StreamWriter {
     }
     Sync last = syncs.peekLast();
     if (last == null || last.length() < length) {
-      last = new Sync(length, new CompletableFuture<>());
+      last = new Sync(length, encoder.nextSequence(), new CompletableFuture<>());
       syncs.add(last);
     }
     return last.durable();
@@ -183,6 +207,7 @@ final class QuorumWriter implements StreamWriter {
       durable = middle;
       waitingTicks = 0;
       while (!syncs.isEmpty() && syncs.element().length() <= durable) {
+        recordedBelow = syncs.element().intents();
         syncs.remove().durable().complete(null);
       }
     }

@@ -11,6 +11,7 @@ import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.DiskWitness;
+import io.ledgerwatch.harness.log.format.Stint;
 import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /** Sees every disk and the inside of the store, and holds what the harness says against them. */
 public final class Truth implements SimStore.Witness {
@@ -40,7 +42,8 @@ public final class Truth implements SimStore.Witness {
   private final Set<Id> sent = new HashSet<>();
 
   private final Map<Long, Long> sentBelow = new TreeMap<>();
-  private final Map<Long, Long> closedAt = new HashMap<>();
+  private final Map<Long, Set<Long>> closedAt = new HashMap<>();
+  private final Set<Long> stints = new HashSet<>();
   private final Workload workload;
   private boolean sound = true;
   private boolean logged = true;
@@ -85,7 +88,7 @@ public final class Truth implements SimStore.Witness {
   }
 
   public void watch(SimDisk disk) {
-    DiskWitness witness = new DiskWitness(this::logged);
+    DiskWitness witness = new DiskWitness(this::logged, this::resumed);
     disks.put(disk, witness);
     disk.watch(
         (bytes, offset) -> {
@@ -131,10 +134,13 @@ public final class Truth implements SimStore.Witness {
     return isOnTwoDisks(disk -> disk.hasHeldAcknowledgement(commit.stream(), commit.sequence()));
   }
 
-  /** The ledger has said that a stream sends nothing from this sequence number on. */
+  /** The ledger has said that a stream sends nothing from this sequence number on, in its stint. */
   void closedAt(long stream, long end) {
-    closedAt.merge(stream, end, Math::min);
-    checkClosed(stream);
+    if (closedAt.computeIfAbsent(stream, none -> new HashSet<>()).add(end)) {
+      LongStream.range(end, sentBelow.getOrDefault(stream, 0L))
+          .filter(sequence -> sent.contains(new Id(stream, sequence)))
+          .forEach(sequence -> checkClosed(stream, sequence));
+    }
   }
 
   @Override
@@ -147,7 +153,7 @@ public final class Truth implements SimStore.Witness {
       Id id = idOf(commit);
       if (!commit.receipt().fences()) {
         sentBelow.merge(id.stream(), id.sequence() + 1, Math::max);
-        checkClosed(id.stream());
+        checkClosed(id.stream(), id.sequence());
         if (!sent.add(id)
             || !isOnTwoDisks(disk -> disk.hasHeldIntent(id.stream(), id.sequence()))) {
           world.fail(new Broken(Invariant.RECORDED_FIRST, commit.toString()));
@@ -200,9 +206,23 @@ public final class Truth implements SimStore.Witness {
     return disks.values().stream().filter(held).count() >= 2;
   }
 
-  private void checkClosed(long stream) {
-    if (sentBelow.getOrDefault(stream, 0L) > closedAt.getOrDefault(stream, Long.MAX_VALUE)) {
-      world.fail(new Broken(Invariant.ANSWERS_TRUE, Streams.name(stream) + " sent past its close"));
+  /** A stint gives new intents the numbers of those that were neither recorded nor sent. */
+  private void resumed(long stint, long first) {
+    if (stints.add(stint)) {
+      world.mark("stream resumed");
+      loggedAborted.removeIf(
+          id ->
+              id.stream() == Stint.streamOf(stint) && id.sequence() >= first && !sent.contains(id));
+    }
+  }
+
+  /** Only a stint that two disks have seen begin may send past a close. */
+  private void checkClosed(long stream, long sequence) {
+    for (long end : closedAt.getOrDefault(stream, Set.of())) {
+      if (sequence >= end && !isOnTwoDisks(disk -> disk.hasResumed(stream, end, sequence))) {
+        world.fail(
+            new Broken(Invariant.ANSWERS_TRUE, Streams.name(stream) + " sent past its close"));
+      }
     }
   }
 

@@ -170,7 +170,8 @@ public class BugSchedule extends RunSchedule {
       return (named == null && !entry.firstProven())
           || isFirst(entry, plant)
           || (!entry.firstProven()
-              && plant.struck().stream().anyMatch(one -> one.version() == named));
+              && plant.struck().stream()
+                  .anyMatch(one -> one.version() == named || isOwnPosition(entry, one.version())));
     }
     return isExact(entry, plant);
   }

@@ -4,6 +4,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.harness.log.IntentLogKeeper;
+import io.ledgerwatch.harness.log.Spending;
 import io.ledgerwatch.harness.log.reader.LogKeeper;
 import io.ledgerwatch.harness.sim.engine.Broken;
 import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
@@ -32,6 +33,10 @@ public class LogSchedule extends Schedule {
   private IntentLogKeeper newestKeeper;
   private IntentLogKeeper.LogStatus status;
   private IntentLogKeeper.LogStatus latest;
+
+  /** How often in a round a log node gives up on its closed streams. */
+  double spendShare;
+
   private int listed;
   private long stoppedAt;
 
@@ -62,8 +67,7 @@ public class LogSchedule extends Schedule {
     CompletableFuture<Boolean> begun = newestKeeper.begin();
     require(world.runUntil(begun::isDone, TIME_TO_SETTLE) && begun.join(), "the log never began");
     mode = Load.Mode.RUN;
-    faults.plan(Specs.LOAD.toMillis() / 2);
-    world.run(Duration.ofNanos(faults.endsAt() - world.nowNanos()));
+    strike();
     // Half of the runs end on the heels of their faults; the others show that load comes back.
     long before = truth.committed();
     if (world.chance(0.5)) {
@@ -77,11 +81,11 @@ public class LogSchedule extends Schedule {
     require(
         world.markers().containsKey("replies lost")
             || world.runUntil(
-                () -> latest.unheard().stream().allMatch(one -> one.unheard().isEmpty()),
+                () -> latest.unheard().stream().allMatch(one -> one.transfers().isEmpty()),
                 TIME_TO_SETTLE),
         "replies are not handed in");
-    // Retiring takes long, so only some runs wait for it.
     if (world.chance(0.2)) {
+      spendShare = 1;
       require(world.runUntil(() -> listed == 0, TIME_TO_SETTLE), "streams do not retire");
       world.run(ROUND.multipliedBy(2));
       truth.checkFinal(latest.counts());
@@ -91,6 +95,11 @@ public class LogSchedule extends Schedule {
     Specs.nodes(spec).forEach(node -> world.node(node).kill());
     world.run(TIME_TO_SETTLE);
     truth.checkFinal(status.counts());
+  }
+
+  void strike() {
+    faults.plan(Specs.LOAD.toMillis() / 2);
+    world.run(Duration.ofNanos(faults.endsAt() - world.nowNanos()));
   }
 
   @Override
@@ -128,6 +137,12 @@ public class LogSchedule extends Schedule {
           status = stoppedAt > 0 && askedAt > stoppedAt && !isClosed() ? answer : status;
         });
     node.when(ledger.outcomes(keeper, node), (page, failure) -> take(page));
+    if (spendShare > 0) {
+      spec.logGroups().stream()
+          .flatMap(List::stream)
+          .filter(logNode -> world.chance(spendShare))
+          .forEach(logNode -> Spending.spendClosed(node, logNode));
+    }
     if (world.chance(0.1)) {
       ledger.lost(keeper, node, world.random().nextLong(store.newest() + 1));
     }

@@ -339,7 +339,8 @@ public abstract class RunSchedule extends Schedule {
     if (Roster.of(spec).all().contains(node.self())) {
       Store store = connect(node);
       LogKeeper log = new LogKeeper(spec, node, node, new Fencer(spec, store, node));
-      new Deputy(spec, node, node, log, KeptReceipts.areUsedOn(store), world.random());
+      new Deputy(
+          spec, node, node, log, store::readLatest, KeptReceipts.areUsedOn(store), world.random());
       AuditorNode.Tools tools =
           new AuditorNode.Tools(
               store,
