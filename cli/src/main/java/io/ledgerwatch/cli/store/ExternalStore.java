@@ -160,12 +160,8 @@ public final class ExternalStore implements RunStore, MemberProbe {
     } else {
       // A host that rejoins goes by what it found before, as the routers may be down.
       settings =
-          plan.store()
-              .settings()
-              .with(
-                  Files.exists(folder.wiring())
-                      ? Wiring.read(folder).settings().layout()
-                      : layout());
+          settings.with(
+              Files.exists(folder.wiring()) ? Wiring.read(folder).settings().layout() : layout());
     }
     Optional<String> objection =
         (throwaway == null ? findBalancer() : Optional.<String>empty()).or(this::identify);
