@@ -6,7 +6,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -27,11 +29,16 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * each side: | nonce: 16 | name length: 1 | name |
- * each side: | HMAC-SHA256 of its role, both nonces and both names: 32 |
+ * each side: | HMAC-SHA256 of its role, both nonces, both names and the route: 32 |
  * </pre>
  *
- * <p>The listener sends its proof only after it has checked the caller's. The keys of a {@link
- * Seal} are made as the proofs are, and never sent.
+ * <p>The caller sends its proof only if the greeting has the name that it wants, and the listener
+ * only after it has checked the caller's. The keys of a {@link Seal} are made as the proofs are,
+ * and never sent.
+ *
+ * <p>Any process can take the port of a node that is down, and pass a connection on once that node
+ * is back. On one machine, the route is therefore the connection's two addresses, which differ on
+ * the two sides of such a process. Between machines, addresses may be translated, so it is empty.
  */
 final class Handshake extends ByteToMessageDecoder {
   private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
@@ -42,11 +49,13 @@ final class Handshake extends ByteToMessageDecoder {
 
   private final List<Way> ways;
   private final boolean sealed;
+  private final boolean direct;
   private final @Nullable String wantedPeer;
   private final Set<String> strangers;
   private final QueuedBytes queued;
   private final byte[] hello;
   private byte @Nullable [] peerHello;
+  private String route = "";
   private boolean done;
 
   /** What a digest of both greetings is for. */
@@ -64,6 +73,7 @@ final class Handshake extends ByteToMessageDecoder {
    *
    * @param ways a caller has one, and a listener takes any of its own
    * @param sealed whether frames are signed
+   * @param direct whether both sides must see the same addresses
    * @param wantedPeer the node being called, or null on the listening side
    * @param strangers the failures that have been logged; a stranger dials many times a second
    */
@@ -71,11 +81,13 @@ final class Handshake extends ByteToMessageDecoder {
       String self,
       List<Way> ways,
       boolean sealed,
+      boolean direct,
       @Nullable String wantedPeer,
       Set<String> strangers,
       QueuedBytes queued) {
     this.queued = queued;
     this.sealed = sealed;
+    this.direct = direct;
     this.ways = ways;
     this.wantedPeer = wantedPeer;
     this.strangers = strangers;
@@ -88,6 +100,11 @@ final class Handshake extends ByteToMessageDecoder {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    if (direct) {
+      String own = text(context.channel().localAddress());
+      String other = text(context.channel().remoteAddress());
+      route = wantedPeer == null ? other + " " + own : own + " " + other;
+    }
     context.writeAndFlush(Unpooled.wrappedBuffer(hello));
     context
         .executor()
@@ -114,12 +131,13 @@ final class Handshake extends ByteToMessageDecoder {
       if (in.readableBytes() >= length) {
         peerHello = ByteBufUtil.getBytes(in.readSlice(length));
         if (calling) {
+          if (!name(peerHello).equals(wantedPeer)) {
+            throw refusal(in);
+          }
           context.writeAndFlush(Unpooled.wrappedBuffer(proof(ways.get(0), true, hello, peerHello)));
         }
       }
     } else if (in.readableBytes() >= PROOF_BYTES) {
-      int start = NONCE_BYTES + 1;
-      String peer = new String(theirs, start, theirs.length - start, StandardCharsets.UTF_8);
       byte[] given = ByteBufUtil.getBytes(in.readSlice(PROOF_BYTES));
       Way known = null;
       for (Way way : ways) {
@@ -127,9 +145,8 @@ final class Handshake extends ByteToMessageDecoder {
           known = way;
         }
       }
-      if (known == null || (calling && !peer.equals(wantedPeer))) {
-        in.skipBytes(in.readableBytes());
-        throw new GeneralSecurityException("it does not know this run's secret");
+      if (known == null) {
+        throw refusal(in);
       }
       if (!calling) {
         context.writeAndFlush(Unpooled.wrappedBuffer(proof(known, false, hello, theirs)));
@@ -144,7 +161,7 @@ final class Handshake extends ByteToMessageDecoder {
                     mac(digest(known, Use.KEY, hello, theirs)),
                     mac(digest(known, Use.KEY, theirs, hello))));
       }
-      known.handlers().apply(peer).forEach(context.pipeline()::addLast);
+      known.handlers().apply(name(theirs)).forEach(context.pipeline()::addLast);
       context.pipeline().remove(this);
     }
   }
@@ -159,17 +176,33 @@ final class Handshake extends ByteToMessageDecoder {
     context.close();
   }
 
-  private static byte[] proof(Way way, boolean ofCaller, byte[] prover, byte[] verifier)
+  private static GeneralSecurityException refusal(ByteBuf unread) {
+    unread.skipBytes(unread.readableBytes());
+    return new GeneralSecurityException("it does not know this run's secret");
+  }
+
+  private static String name(byte[] greeting) {
+    int start = NONCE_BYTES + 1;
+    return new String(greeting, start, greeting.length - start, StandardCharsets.UTF_8);
+  }
+
+  private static String text(SocketAddress address) {
+    return NetUtil.toSocketAddressString(
+        NetUtil.toAddressString(((InetSocketAddress) address).getAddress()),
+        ((InetSocketAddress) address).getPort());
+  }
+
+  private byte[] proof(Way way, boolean ofCaller, byte[] prover, byte[] verifier)
       throws GeneralSecurityException {
     return digest(way, ofCaller ? Use.CALLERS_PROOF : Use.LISTENERS_PROOF, prover, verifier);
   }
 
-  private static byte[] digest(Way way, Use use, byte[] from, byte[] to)
-      throws GeneralSecurityException {
+  private byte[] digest(Way way, Use use, byte[] from, byte[] to) throws GeneralSecurityException {
     Mac mac = mac(way.secret().getBytes(StandardCharsets.UTF_8));
     mac.update(use.name().getBytes(StandardCharsets.UTF_8));
     mac.update(from);
-    return mac.doFinal(to);
+    mac.update(to);
+    return mac.doFinal(route.getBytes(StandardCharsets.UTF_8));
   }
 
   private static Mac mac(byte[] key) throws GeneralSecurityException {

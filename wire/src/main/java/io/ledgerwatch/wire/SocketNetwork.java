@@ -50,7 +50,8 @@ public final class SocketNetwork implements Network, AutoCloseable {
    *
    * @param addresses gives the address of a node by name, each time that it is dialled
    * @param secret what every node of the run knows, and nobody else
-   * @param exposed whether traffic may leave the machine. Without TLS each frame is then signed
+   * @param exposed whether traffic may leave the machine, and so have its addresses translated
+   * @param tls null to sign each frame instead
    * @param threads how many network threads to run
    */
   public record Settings(
@@ -183,7 +184,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
             .addLast(
                 new FlushConsolidationHandler(256, true),
                 new Handshake(
-                    self(), ways, settings.exposed() && tls == null, peer, strangers, queued));
+                    self(), ways, tls == null, !settings.exposed(), peer, strangers, queued));
       }
     };
   }

@@ -48,7 +48,8 @@ class SealTest {
           };
       var way = new Handshake.Way("secret", name -> List.of(frames));
       return new EmbeddedChannel(
-          new Handshake(self, List.of(way), true, peer, new HashSet<>(), QueuedBytes.OF_PROCESS));
+          new Handshake(
+              self, List.of(way), true, false, peer, new HashSet<>(), QueuedBytes.OF_PROCESS));
     }
   }
 

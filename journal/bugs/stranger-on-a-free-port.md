@@ -1,0 +1,8 @@
+# A process with no secret could read and change a run
+
+- **Found by** a model tester of the core.
+- **What happened.** While a node was down, another user's process listened on its port. It passed a caller's greeting and proof on to another node, and then made calls of its own. It read the primary's rows and committed one, so a sound run failed.
+- **Cause.** A caller sent its proof before it had compared the greeting's name with the node that it wanted. On one machine no frame was signed, so nothing after the handshake depended on the secret.
+- **Fix.** The caller checks the name first, and every frame is signed unless there is TLS. On one machine, the proofs and keys also cover the connection's two addresses.
+- **Why all three.** The name alone leaves a way in: the stranger keeps the caller's connection, lets go of the port, and passes it on to the right node when that is back. Signatures stop it from writing there, but not from reading. Only the addresses show that it stands between. They cannot be used between machines, where a router may translate them, and where the manual offers TLS against readers.
+- **Test.** `StrangerTest.aCallerGivesNoProofThatAnotherNodeWouldTake` and `onOneMachineNobodyCanStandBetweenTwoNodes` failed before.
