@@ -79,6 +79,10 @@ public final class LossExaminer implements Examiner {
   private final Loop loop;
   private final Auditors auditors;
   private final Layout layout;
+
+  /** A member that Ledgerwatch feeds is not among them. It keeps what they lose, and goes on. */
+  private final List<String> writers;
+
   private final IntentLogReader ledger;
   private final Audit audit;
   private final FactKeeper keeper;
@@ -110,6 +114,7 @@ public final class LossExaminer implements Examiner {
     slots = source.slots();
     loop = audit.scope();
     layout = auditors.layout();
+    writers = source.writers();
     abandoned = new AbandonedCommits(loop, source.store(), auditors.patience(), ledger);
     reader = new SlotReader(loop, source.store(), auditors, slots);
     unanswered = new UnansweredLosses(source);
@@ -214,9 +219,7 @@ public final class LossExaminer implements Examiner {
               List<Look> looks = List.copyOf(byCopy.values());
               List<Look> current =
                   looks.stream()
-                      .filter(look -> look.due() != null && layout.members().contains(look.copy()))
-                      // One that Ledgerwatch feeds keeps what the others lose, and goes on.
-                      .filter(look -> !keeper.judge().setting().isStreamFed(look.copy()))
+                      .filter(look -> look.due() != null && writers.contains(look.copy()))
                       .toList();
               return examine(current, looks, fork, since)
                   .thenCompose(
@@ -423,7 +426,7 @@ public final class LossExaminer implements Examiner {
 
   /**
    * A member that alone has an unverified transfer may have been deposed with it. It may also have
-   * gone back, and have taken it afterwards, unless its tokens rule that out.
+   * gone back, and have taken it afterwards, unless its tokens rule that out or it takes no writes.
    */
   private CompletableFuture<List<Slot>> withALoneKeeper(Found found, List<Slot> views) {
     List<Slot> keepers =
@@ -431,7 +434,9 @@ public final class LossExaminer implements Examiner {
             .filter(slot -> layout.members().contains(slot.copy()) && holds(slot, found.first()))
             .toList();
     Progress verified = audit.progress();
-    if (keepers.size() != 1 || (found.position() > 0 && found.position() <= verified.position())) {
+    if (keepers.size() != 1
+        || !writers.contains(keepers.get(0).copy())
+        || (found.position() > 0 && found.position() <= verified.position())) {
       return CompletableFuture.completedFuture(views);
     }
     return uptimes

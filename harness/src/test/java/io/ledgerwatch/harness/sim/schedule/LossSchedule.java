@@ -40,10 +40,7 @@ public class LossSchedule extends RunSchedule {
       case 2 ->
           restore("back in the last second", load - 1000, load - 300, world.nanosBetween(20, 200));
       case 3 -> underLoad(300, load, () -> goBack("back to nothing", 0));
-      case 4 -> {
-        staying = "follower";
-        restore("back but for the follower", 300, load - 2000, world.nanosBetween(500, 1500));
-      }
+      case 4 -> restoreAllButTheFollower();
       default ->
           underLoad(
               300,
@@ -54,6 +51,12 @@ public class LossSchedule extends RunSchedule {
                 world.after(world.nanosBetween(100, 1500), () -> goBack("forked", last));
               });
     }
+  }
+
+  protected final void restoreAllButTheFollower() {
+    staying = "follower";
+    long load = Specs.LOAD.toMillis();
+    restore("back but for the follower", 300, load - 2000, world.nanosBetween(500, 1500));
   }
 
   public final void goBack(String how, long last) {
