@@ -144,6 +144,14 @@ public final class Reporter {
     coverage = known;
   }
 
+  /** Takes the last counts of the coverage, when the store can no longer be asked for the rest. */
+  public synchronized void counts(
+      List<Coverage.IngredientUse> ingredients, List<Coverage.WriteError> errors) {
+    coverage =
+        new Coverage(
+            coverage.ledgerwatch(), coverage.members(), coverage.followers(), ingredients, errors);
+  }
+
   /** Takes the way in which the store's own tools print a position. */
   public synchronized void labels(LongFunction<String> storesOwn) {
     // An adapter may have to ask a program for it, and a report is built several times a second.

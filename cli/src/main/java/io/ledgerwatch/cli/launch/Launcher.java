@@ -11,6 +11,7 @@ import io.ledgerwatch.cli.fault.ReadyCommand;
 import io.ledgerwatch.cli.fleet.Attempts;
 import io.ledgerwatch.cli.node.Identity;
 import io.ledgerwatch.cli.node.Survivors;
+import io.ledgerwatch.cli.node.WriteErrors;
 import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
@@ -197,6 +198,13 @@ public final class Launcher {
       objections.add(0, new Reason(ReasonCode.INTERRUPTED, text));
       return reporter().finish(objections);
     }
+    if (watch != null) {
+      // The nodes have saved their last counts as they stopped.
+      reporter()
+          .counts(
+              deployment.ingredients().uses(deployment.folder()),
+              WriteErrors.commonest(deployment.folder()));
+    }
     Runnable writeEvidence = watch == null ? recall(deployment) : watch::writeEvidence;
     writeEvidence.run();
     keepsEarlier = false;
@@ -326,9 +334,6 @@ public final class Launcher {
     }
     if (watch.failed() && !interrupt.happened()) {
       new LossLister(deployment).list(reporter());
-    }
-    if (!plan.store().ingredients().use().isEmpty()) {
-      reporter().coverage(Coverages.by(deployment));
     }
     if (watch.passed()) {
       // A member that did not answer at the start has answered since.

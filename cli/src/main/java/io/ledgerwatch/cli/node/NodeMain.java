@@ -112,16 +112,23 @@ public final class NodeMain {
                 .map(run -> leased(store, wiring, run, connection.adapter().takesReads()))
                 .orElse(store);
     return switch (role) {
-      case WORKER, LOG, AUDITOR ->
-          HarnessNode.start(
-              wiring.spec(),
-              network,
-              counted(
-                  own(connection.openHarnessStore(leased, partitioned, mark.isPresent())), wiring),
-              data,
-              new TenthsFile(folder.tenths(name)),
-              mark.map(RunMark::epochs).orElse(EpochRange.ALL),
-              fleetRun.isPresent());
+      case WORKER, LOG, AUDITOR -> {
+        NodeCounts counts =
+            new NodeCounts(
+                folder,
+                own(connection.openHarnessStore(leased, partitioned, mark.isPresent())),
+                wiring.settings().ingredients().stream().anyMatch(one -> !one.routine()));
+        yield counts.follow(
+            HarnessNode.start(
+                wiring.spec(),
+                network,
+                counts.store(),
+                data,
+                new TenthsFile(folder.tenths(name)),
+                mark.map(RunMark::epochs).orElse(EpochRange.ALL),
+                fleetRun.isPresent()),
+            own(new ThreadLoop("counts")));
+      }
       case COMMIT, STORAGE, GATEWAY ->
           wiring.hostedStore().orElseThrow().start(network, data, folder.planted());
       case READER -> ReaderNode.start(connection.logOpener(mark.orElseThrow()), network, data);
@@ -137,17 +144,6 @@ public final class NodeMain {
       case STORAGE, READER, FOLLOWER -> 1;
       default -> wiring.networkThreads();
     };
-  }
-
-  private Store counted(Store store, Wiring wiring) {
-    WriteErrors errors = new WriteErrors(store);
-    ThreadLoop counts = own(new ThreadLoop("counts"));
-    counts.every(Duration.ofMillis(250), () -> errors.write(folder));
-    if (wiring.settings().ingredients().stream().anyMatch(one -> !one.routine())) {
-      counts.every(
-          Duration.ofMillis(250), () -> CountFiles.SPELLINGS.write(folder, store.spellingCounts()));
-    }
-    return errors;
   }
 
   private Store leased(Store store, Wiring wiring, Identity run, boolean takesReads) {
