@@ -191,6 +191,10 @@ def main() -> int:
             if len(problems) > SHOWN:
                 print(f"        {result.name}: and {len(problems) - SHOWN:,} more")
     print(f"\nThe runs are in {options.out}")
+    for result in results:
+        for column, problems in result.broken.items():
+            if problems:
+                print(f"{result.name} breaks {column}: {problems[0].strip().splitlines()[-1]}")
     failed = [result.name for result in results if any(result.broken.values())]
     held = f"part {index}/{count}: {len(results) - len(failed)} of {len(results)} held"
     print(f"{held}; not: {' '.join(failed)}" if failed else held)

@@ -14,8 +14,8 @@ import org.junit.platform.launcher.core.LauncherFactory;
 
 /**
  * Runs the tests whose unique ids are the lines of one file, and writes a line for each to another:
- * its outcome, its id and the first line of its reason, with tabs between them. The last line is
- * {@code end}.
+ * its outcome, its id and the start of its reason, with tabs between them. The last line is {@code
+ * end}.
  */
 public final class RunTests implements TestExecutionListener {
   private final PrintWriter results;
@@ -48,15 +48,15 @@ public final class RunTests implements TestExecutionListener {
 
   @Override
   public void executionFinished(TestIdentifier test, TestExecutionResult result) {
+    String reason =
+        FailureText.brokenFirst(result.getThrowable().map(Throwable::getMessage).orElse(""));
     if (result.getStatus() == TestExecutionResult.Status.FAILED) {
-      System.out.println("FAILED " + test.getUniqueId());
+      System.out.println("FAILED " + test.getUniqueId() + "\n" + reason + "\n");
+      reason = String.join(" ", reason.lines().limit(4).map(String::strip).toList());
       result.getThrowable().ifPresent(failure -> failure.printStackTrace(System.out));
     }
     if (test.isTest() || result.getStatus() != TestExecutionResult.Status.SUCCESSFUL) {
-      write(
-          result.getStatus().name().toLowerCase(Locale.ROOT),
-          test,
-          result.getThrowable().map(Throwable::getMessage).orElse(""));
+      write(result.getStatus().name().toLowerCase(Locale.ROOT), test, reason);
     }
   }
 
