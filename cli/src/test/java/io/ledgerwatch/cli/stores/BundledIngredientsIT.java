@@ -1,11 +1,13 @@
 package io.ledgerwatch.cli.stores;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.ledgerwatch.api.Ingredient.Kind;
 import io.ledgerwatch.cli.plan.IngredientDefinition;
 import io.ledgerwatch.cli.plan.Ingredients;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -25,17 +27,13 @@ class BundledIngredientsIT {
   @Test
   void transfersThatAKilledWorkerLeavesPreparedAreRolledBackAndSettled() throws Exception {
     Program.assumeInstalled("mysql_migrate_keyring");
-    String kill = "faults=[{at='2s', action='kill', target='worker', for='1s'}]";
     try (Run run =
-        Run.light(
-            dir,
-            "mysql.toml",
-            "store.options.two_phase=true",
-            "duration=6s",
-            "load.rate=max",
-            "pass.min_load=0",
-            kill)) {
-      assertThat(run.expectPass().at("/transfers/were_unknown").asLong()).isPositive();
+        Run.openEnded(dir, "mysql.toml", "store.options.two_phase=true", "load.rate=max")) {
+      run.awaitLoad();
+      await().atMost(Duration.ofMinutes(2)).until(() -> holdAPrepare(run));
+      try (Program unused = run.killAndRestart("worker-1", () -> signalReplicas(run, "CONT"))) {
+        assertThat(run.finish().expectPass().at("/transfers/were_unknown").asLong()).isPositive();
+      }
     }
   }
 
@@ -64,7 +62,10 @@ class BundledIngredientsIT {
             "pass.min_load=0")) {
       run.awaitLoad();
 
-      assertThat(run.finishAfter(800).expectPass().at("/coverage/ingredients"))
+      assertThat(
+              run.finishOnceAllHaveWorked(800, any -> true)
+                  .expectPass()
+                  .at("/coverage/ingredients"))
           .allMatch(one -> one.get("worked").asLong() > 0);
     }
   }
@@ -81,6 +82,27 @@ class BundledIngredientsIT {
     }
   }
 
+  /**
+   * While its replicas stand still, the source finishes no write. They go on again unless that has
+   * caught a transfer as it prepares.
+   */
+  private boolean holdAPrepare(Run run) throws Exception {
+    signalReplicas(run, "STOP");
+    String ask =
+        "mysql --no-defaults -h 127.0.0.1 -P \"${0#*:}\" -u admin -N -e \"DO SLEEP(1.5); SELECT info FROM information_schema.processlist WHERE time > 0\"";
+    boolean held =
+        Program.start(dir, "sh", "-c", ask, run.address(1)).expect(0).contains("XA PREPARE");
+    if (!held) {
+      signalReplicas(run, "CONT");
+    }
+    return held;
+  }
+
+  private String signalReplicas(Run run, String signal) throws Exception {
+    String pids = run.member(2).get("pid") + " " + run.member(3).get("pid");
+    return Program.start(dir, "sh", "-c", "kill -s " + signal + " " + pids).expect(0);
+  }
+
   private void expectAllWork(String store, Set<Kind> kinds) throws Exception {
     String use =
         Ingredients.NONE.known(store).values().stream()
@@ -89,7 +111,7 @@ class BundledIngredientsIT {
             .collect(Collectors.joining("', '", "ingredients.use=['", "']"));
     try (Run run = Run.openEnded(dir, store + ".toml", use, "load.skew=0", "pass.min_load=0")) {
       run.awaitLoad();
-      JsonNode report = run.finishAfter(300).expectPass();
+      JsonNode report = run.finishOnceAllHaveWorked(300, any -> true).expectPass();
 
       assertThat(report.at("/coverage/ingredients"))
           .hasSizeGreaterThan(10)

@@ -52,7 +52,7 @@ class IngredientsIT {
             "load.fee=1",
             "load.fee_accounts=1000")) {
       run.awaitLoad();
-      JsonNode report = run.finishAfter(500).expectPass();
+      JsonNode report = run.finishOnceAllHaveWorked(500, any -> true).expectPass();
 
       assertThat(report.at("/coverage/ingredients"))
           .hasSizeGreaterThan(30)
@@ -83,11 +83,14 @@ class IngredientsIT {
         Run.openEnded(
             dir, "postgresql.toml", "ingredients.use=" + use, "ingredients.never=" + never)) {
       run.awaitLoad();
-      JsonNode report = run.finishAfter(3000).expectPass();
+      Predicate<JsonNode> asked =
+          one ->
+              one.get("kind").asString().equals("statement")
+                  && !one.get("name").asString().matches("(periods|published).*");
+      JsonNode report = run.finishOnceAllHaveWorked(3000, asked).expectPass();
 
       assertThat(report.at("/coverage/ingredients"))
-          .filteredOn(one -> one.get("kind").asString().equals("statement"))
-          .filteredOn(one -> !one.get("name").asString().matches("(periods|published).*"))
+          .filteredOn(asked)
           .hasSizeGreaterThan(15)
           .allMatch(one -> one.get("worked").asLong() > 0);
     }

@@ -47,7 +47,7 @@ class JournalRunsIT {
   void anOrdinaryLoginPassesDoctorAndARunAndCleansUp(String dialect) throws Exception {
     start(dialect, "sql");
     visitor.doctor(0, chosen);
-    visitor.run(chosen, "load.style=locking").expect(0);
+    passes(chosen, "load.style=locking");
     assertThat(visitor.report().get("verified_through").propertyNames())
         .containsExactlyInAnyOrder("primary", "replica-1");
     assertThat(visitor.report().get("not_checked").toString()).contains("The history is a journal");
@@ -64,13 +64,13 @@ class JournalRunsIT {
     start("postgresql", "postgresql");
     assertThat(visitor.refusals()).allMatch(said -> said.contains("store.options.journal = true"));
     visitor.doctor(0, chosen);
-    visitor.run(chosen).expect(0);
+    passes(chosen);
   }
 
   @Test
   void cleanWithoutTheJournalOptionRemovesAJournalsTables() throws Exception {
     start("postgresql", "postgresql");
-    visitor.run(chosen).expect(0);
+    passes(chosen);
 
     assertThat(visitor.clean()).contains("Nothing of Ledgerwatch's is left").doesNotContain("stay");
     assertThat(servers.sql(PRIMARY, "SELECT 1 FROM pg_namespace WHERE nspname = 'ledgerwatch'"))
@@ -171,7 +171,11 @@ class JournalRunsIT {
   void aThrowawayMariadbPassesWhileItsPrimaryIsKilled() throws Exception {
     Program.assumeInstalled("mariadb-install-db");
     String[] settings = {
-      "store.kind=mariadb", "store.options.replication=semi-sync", "ingredients.use=['savepoints']"
+      "store.kind=mariadb",
+      "store.options.replication=semi-sync",
+      "ingredients.use=['savepoints']",
+      // This stops InnoDB's purge, which can abort MariaDB 10.11 after a kill. It still recovers.
+      "store.settings.innodb_force_recovery=2"
     };
     try (Run run = Run.light(dir, "journal-faults.toml", settings)) {
       JsonNode report = run.expectPass();
@@ -267,6 +271,13 @@ class JournalRunsIT {
       List<String> rows = OrdinaryLogin.sql(connection, delete);
       connection.commit();
       return moves(String.join(";", rows));
+    }
+  }
+
+  private void passes(String... settings) throws Exception {
+    try (Program run = visitor.loadedRun(settings)) {
+      visitor.finish();
+      run.expect(0);
     }
   }
 

@@ -1,11 +1,13 @@
 package io.ledgerwatch.cli.stores;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The short form of docs/promise-check.md, whose recorder is a store wrapper in a jar. */
+@Tag("several-runs")
 class PromisesIT {
   private static final Path TOOL = Program.ROOT.resolve("tools/promises");
 

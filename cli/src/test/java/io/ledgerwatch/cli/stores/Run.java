@@ -13,7 +13,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -64,6 +66,27 @@ final class Run implements AutoCloseable {
   Run finishAfter(long transfers) throws IOException {
     OpenEnded.finish(out, transfers);
     return this;
+  }
+
+  /** Ends the load once so many transfers have committed, and each such ingredient has worked. */
+  Run finishOnceAllHaveWorked(long transfers, Predicate<JsonNode> ingredients) throws IOException {
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(
+            () ->
+                report()
+                    .at("/coverage/ingredients")
+                    .valueStream()
+                    .filter(ingredients)
+                    .filter(one -> one.get("worked").asLong() == 0)
+                    .toList(),
+            idle -> !launcher.alive() || (idle.isEmpty() && hasCommitted(transfers)));
+    OpenEnded.finish(out, 0);
+    return this;
+  }
+
+  private boolean hasCommitted(long transfers) {
+    return report().at("/transfers/committed").asLong() > transfers;
   }
 
   void awaitFault() throws IOException {
@@ -158,20 +181,28 @@ final class Run implements AutoCloseable {
 
   /** Kills a member as an outside script would. */
   void kill(int member) {
-    end(member, ProcessHandle::destroyForcibly);
+    end("member-" + member, ProcessHandle::destroyForcibly);
   }
 
   /** Lets it close its files. */
   void stop(int member) {
-    end(member, ProcessHandle::destroy);
+    end("member-" + member, ProcessHandle::destroy);
   }
 
   Program restart(int member) throws IOException {
     return new Program(dir, Map.of(), texts(member(member).get("command")));
   }
 
-  private void end(int member, Consumer<ProcessHandle> signal) {
-    ProcessHandle process = ProcessHandle.of(member(member).get("pid").asLong()).orElseThrow();
+  /** Kills any node, and gives the program of its next life once something has been done. */
+  Program killAndRestart(String node, Callable<?> meanwhile) throws Exception {
+    List<String> command = texts(node(node).get("command"));
+    end(node, ProcessHandle::destroyForcibly);
+    meanwhile.call();
+    return new Program(dir, Map.of(), command);
+  }
+
+  private void end(String node, Consumer<ProcessHandle> signal) {
+    ProcessHandle process = ProcessHandle.of(node(node).get("pid").asLong()).orElseThrow();
     signal.accept(process);
     process.onExit().join();
   }
