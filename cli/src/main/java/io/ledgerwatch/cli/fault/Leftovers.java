@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.fault;
 
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.cli.node.Life;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
@@ -24,6 +25,9 @@ import java.util.function.Predicate;
 
 /** Ends the faults that a launcher left in force: for its reaper, its restart, and `clean`. */
 public final class Leftovers {
+  /** Linux gives out only lower ids. To {@code kill}, 0 would be the command's own group. */
+  private static final long NO_PROCESS = 1 << 22;
+
   private Leftovers() {}
 
   /** The reaper runs this for a launcher that was killed. */
@@ -100,7 +104,11 @@ public final class Leftovers {
             node ->
                 own.put(
                     node.name(),
-                    commands.process(node.name(), node.address(), node.dataDir(), node::pid)));
+                    commands.process(
+                        node.name(),
+                        node.address(),
+                        folder.ownData(node.dataDir()).toString(),
+                        () -> harmless(node.pid()))));
     List<String> nodes =
         book.known().inForce().stream().map(FaultRecord::node).distinct().sorted().toList();
     for (String node : nodes) {
@@ -130,6 +138,11 @@ public final class Leftovers {
           ? List.of()
           : new FaultObligations(plan, folder.root(), book.known()).inForce(members::contains);
     }
+  }
+
+  /** The run's own processes have ended, so one that has a stored id now is a stranger. */
+  static long harmless(long storedPid) {
+    return Life.of(storedPid).isPresent() ? NO_PROCESS : storedPid;
   }
 
   static String ended(String node) {

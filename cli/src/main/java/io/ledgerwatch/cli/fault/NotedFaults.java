@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -80,7 +81,7 @@ public final class NotedFaults {
           script,
           underway,
           undo.arguments(),
-          undo.variables(),
+          variables(note, undo),
           standIn.log(undo.node()));
       note.paid(undo.node(), undo.command());
       if (owed(note).stream().noneMatch(other -> other.node().equals(undo.node()))) {
@@ -89,6 +90,18 @@ public final class NotedFaults {
     } catch (IOException e) {
       say.accept(Leftovers.notEnded(undo.node(), e));
     }
+  }
+
+  /** Another run may have the process id and the path of a node by now. */
+  private static Map<String, String> variables(Note note, Undo undo) {
+    Map<String, String> all = new HashMap<>(undo.variables());
+    all.computeIfPresent(
+        "LEDGERWATCH_PID", (name, pid) -> Long.toString(Leftovers.harmless(Long.parseLong(pid))));
+    if (!note.hasFolder() && Files.exists(note.folder().plan())) {
+      all.computeIfPresent(
+          "LEDGERWATCH_DATA", (name, path) -> note.standIn().ownData(path).toString());
+    }
+    return all;
   }
 
   /** A member is healed and resumed before it is restarted. */

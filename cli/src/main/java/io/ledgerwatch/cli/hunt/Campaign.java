@@ -2,6 +2,8 @@ package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.cli.launch.SavedRun;
+import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.UsageException;
@@ -14,7 +16,6 @@ import io.ledgerwatch.report.view.CampaignPage;
 import io.ledgerwatch.report.view.CampaignProgress;
 import io.ledgerwatch.report.view.RunResult;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -96,7 +97,9 @@ public final class Campaign {
   private CampaignChanges changesSince(Path dir) {
     String plan = CampaignParts.anyIn(List.of(dir)) ? Charter.read(dir).plan() : "";
     return CampaignChanges.since(
-        Results.ofCampaign(dir.resolve(CampaignFolder.RESULTS)),
+        CampaignParts.anyIn(List.of(dir))
+            ? Results.soFar(dir.resolve(CampaignFolder.RESULTS), RunResult.class)
+            : Results.ofCampaign(dir.resolve(CampaignFolder.RESULTS)),
         PlanFile.tree(plan.isEmpty() ? charter.plan() : plan),
         PlanFile.tree(charter.plan()));
   }
@@ -120,7 +123,6 @@ public final class Campaign {
   public int run(CampaignFolder out) throws IOException, InterruptedException, ExecutionException {
     Stream.concat(draw.leftOut().stream(), ingredients.leftOut().stream())
         .forEach(why -> System.err.println("not drawn: " + why));
-    show(out, Charter.Stage.UNFINISHED);
     Set<Long> done = results.stream().map(RunResult::seed).collect(Collectors.toSet());
     PrimitiveIterator.OfLong unused =
         charter.seeds().stream().filter(seed -> !done.contains(seed)).iterator();
@@ -139,6 +141,7 @@ public final class Campaign {
                   }
                 }));
     try {
+      show(out, Charter.Stage.UNFINISHED);
       List<Future<@Nullable Void>> jobs =
           Stream.generate(() -> pool.submit(job)).limit(settings.jobs.most()).toList();
       follow(jobs, out);
@@ -186,7 +189,9 @@ public final class Campaign {
         seeds,
         results.size(),
         results.stream().filter(one -> one.verdict() == Verdict.FAIL).map(RunResult::name).toList(),
-        running.stream().map(run -> CampaignProgress.Running.of(run.name(), run.report())).toList(),
+        running.stream()
+            .map(run -> CampaignProgress.Running.of(run.name(), run.reportSoFar()))
+            .toList(),
         clock.left(seeds - results.size()).map(now::plus).orElse(null));
   }
 
@@ -197,9 +202,11 @@ public final class Campaign {
     synchronized (this) {
       ended = true;
       try {
-        for (RunResult failure : UnlistedRuns.in(out.dir(), charter.seeds(), results).failures()) {
-          failed = true;
-          record(failure, false, out);
+        for (RunProcess run : running) {
+          failed |= run.settle().hasAFinding();
+        }
+        for (RunResult result : UnlistedRuns.in(out.dir(), charter.seeds(), results).failures()) {
+          record(result, false, out);
         }
         show(out, Charter.Stage.UNFINISHED);
         System.err.println(
@@ -208,9 +215,7 @@ public final class Campaign {
       } catch (IOException e) {
         System.err.println("The results cannot be written: " + e.getMessage());
       }
-      if (failed) {
-        Runtime.getRuntime().halt(1);
-      }
+      Runtime.getRuntime().halt(failed ? 1 : ExitStatus.INCONCLUSIVE);
     }
   }
 
@@ -249,7 +254,7 @@ public final class Campaign {
   }
 
   private void runSeed(long seed, CampaignFolder out) throws IOException, InterruptedException {
-    RunProcess run = new RunProcess(out.dir(), "seed-" + seed, planOf(seed));
+    RunProcess run = new RunProcess(out.held(), "seed-" + seed, planOf(seed));
     Duration startedAfter = clock.elapsed();
     synchronized (this) {
       running.add(run);
@@ -257,26 +262,32 @@ public final class Campaign {
     int status = run.execute();
     clock.ran(startedAfter);
     long millis = clock.elapsed().toMillis();
-    Optional<Report> report = run.report();
+    SavedRun saved = run.settle();
+    Optional<Report> report = saved.report();
+    if (!saved.hasAFinding()) {
+      // A run stops when its folder is moved. That is no result, so --resume runs the seed again.
+      out.held().requireInPlace();
+    }
     // A JVM that cannot start exits 1 too, but makes no folder.
-    boolean violated = status == 1 && Files.exists(run.folder());
+    boolean violated = status == 1 && run.hasFolder();
     RunResult result =
-        report
-            .filter(
-                one ->
-                    one.verdict() == Verdict.FAIL
-                        || one.exitStatus() == status
-                        || (one.verdict() == Verdict.INCONCLUSIVE && !violated))
-            .map(one -> RunResult.of(run.name(), seed, one, electorate.mayElect(), millis))
-            .orElseGet(
-                () ->
-                    RunResult.bare(
-                        run.name(),
-                        violated ? Verdict.FAIL : Verdict.INCONCLUSIVE,
-                        seed,
-                        violated ? "violation" : null,
-                        run.endingWithNoReport(status),
-                        millis));
+        saved.hasAFinding()
+            ? UnlistedRuns.failed(run.name(), seed, saved, electorate.mayElect(), millis)
+            : report
+                .filter(
+                    one ->
+                        one.exitStatus() == status
+                            || (one.verdict() == Verdict.INCONCLUSIVE && !violated))
+                .map(one -> RunResult.of(run.name(), seed, one, electorate.mayElect(), millis))
+                .orElseGet(
+                    () ->
+                        RunResult.bare(
+                            run.name(),
+                            violated ? Verdict.FAIL : Verdict.INCONCLUSIVE,
+                            seed,
+                            violated ? "violation" : null,
+                            run.endingWithNoReport(status),
+                            millis));
     if (result.verdict() == Verdict.FAIL) {
       failed = true;
     }
@@ -284,7 +295,7 @@ public final class Campaign {
     report.ifPresent(
         one -> electorate.learn(result.elections(), one.faults(), one.story().leaders()));
     if (result.exitStatus() == 0 && !settings.keep) {
-      run.delete();
+      run.deleteIfClear();
     }
     record(result, report.filter(this::leavesClusterUnwell).isPresent(), out);
   }

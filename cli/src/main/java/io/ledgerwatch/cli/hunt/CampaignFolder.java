@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.cli.launch.SavedRun;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.report.Report;
@@ -12,9 +13,10 @@ import io.ledgerwatch.report.view.CampaignProgress;
 import io.ledgerwatch.report.view.ReportFiles;
 import io.ledgerwatch.report.view.RunResult;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,10 +29,20 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The files that speak of a whole campaign. */
-public record CampaignFolder(Path dir) {
+public record CampaignFolder(HeldFolder held) {
   static final String RESULTS = "results.jsonl";
   private static final String PROGRESS = "progress.json";
   private static final String PAGE = "index.html";
+
+  /** For a command that ends soon. */
+  public CampaignFolder(Path dir) {
+    this(new HeldFolder(dir, dir));
+  }
+
+  /** By which this process reads and writes it. */
+  public Path dir() {
+    return held.way();
+  }
 
   /** Adds a run's line, and gives it. */
   public String add(Object result) throws IOException {
@@ -48,51 +60,42 @@ public record CampaignFolder(Path dir) {
 
   CampaignPage show(Charter charter, CampaignPage page) throws IOException {
     showProgress(page);
-    RunFolder.replaceDurably(dir.resolve("junit.xml"), page.junit(Instant.now()));
+    RunFolder.replaceDurably(dir().resolve("junit.xml"), page.junit(Instant.now()));
     if (charter.stage() != Charter.Stage.UNFINISHED) {
       close(Words.name(page.verdict()));
     }
     RunFolder.replaceDurably(
-        dir.resolve(Charter.FILE), ReportJson.MAPPER.writeValueAsString(charter));
+        dir().resolve(Charter.FILE), ReportJson.MAPPER.writeValueAsString(charter));
     return page;
   }
 
   /** Writes only the files that change while runs are under way. */
   void showProgress(CampaignPage page) throws IOException {
     if (page.progress() == null) {
-      RunFolder.replaceDurably(dir.resolve(PAGE), page.html());
-      Files.deleteIfExists(dir.resolve(PROGRESS));
+      RunFolder.replaceDurably(dir().resolve(PAGE), page.html());
+      Files.deleteIfExists(dir().resolve(PROGRESS));
     } else {
-      RunFolder.replace(dir.resolve(PAGE), page.html());
+      RunFolder.replace(dir().resolve(PAGE), page.html());
       RunFolder.replace(
-          dir.resolve(PROGRESS), ReportJson.MAPPER.writeValueAsString(page.progress()));
+          dir().resolve(PROGRESS), ReportJson.MAPPER.writeValueAsString(page.progress()));
     }
   }
 
   /** What `status` prints of a campaign, during it or after. */
   List<String> status() throws IOException {
-    Charter charter = Charter.read(dir);
+    Charter charter = Charter.read(dir());
     if (charter.plan().isEmpty()) {
-      throw new UsageException(dir + " holds a campaign with no plan; see its " + RESULTS);
+      throw new UsageException(dir() + " holds a campaign with no plan; see its " + RESULTS);
     }
-    Optional<CampaignProgress> progress = progress();
-    CampaignPage page =
-        progress.isEmpty()
-            ? CampaignParts.pageOf(dir)
-            : page(
-                charter,
-                Results.soFar(dir.resolve(RESULTS), RunResult.class),
-                CampaignChanges.NONE,
-                List.of(),
-                progress.get());
+    CampaignPage page = CampaignParts.pageOf(dir(), progress());
     List<String> lines = new ArrayList<>(page.status(Instant.now()));
-    lines.add("See " + dir.resolve(PAGE));
+    lines.add("See " + dir().resolve(PAGE));
     return lines;
   }
 
   /** A loss of power may leave the file empty. */
   private Optional<CampaignProgress> progress() {
-    return RunFolder.read(dir.resolve(PROGRESS))
+    return RunFolder.read(dir().resolve(PROGRESS))
         .filter(json -> json.endsWith("}"))
         .map(json -> ReportJson.MAPPER.readValue(json, CampaignProgress.class));
   }
@@ -126,12 +129,12 @@ public record CampaignFolder(Path dir) {
     Set<String> kept =
         results.stream()
             .map(RunResult::name)
-            .filter(name -> Files.exists(dir.resolve(name).resolve(ReportFiles.HTML)))
+            .filter(name -> Files.exists(dir().resolve(name).resolve(ReportFiles.HTML)))
             .collect(Collectors.toSet());
     Map<String, Report> reports = new HashMap<>();
     for (List<RunResult> alike : CampaignPage.failures(results).values()) {
       String first = alike.get(0).name();
-      RunProcess.report(dir.resolve(first)).ifPresent(report -> reports.put(first, report));
+      new SavedRun(dir().resolve(first)).report().ifPresent(report -> reports.put(first, report));
     }
     return new CampaignPage(
         charter.store(),
@@ -158,27 +161,32 @@ public record CampaignFolder(Path dir) {
     }
     page.lacks().forEach(lack -> System.err.println(Words.printable(lack)));
     System.err.println(
-        page.verdict().name() + ": " + page.headline() + ". See " + dir.resolve(PAGE));
+        page.verdict().name() + ": " + page.headline() + ". See " + held.place().resolve(PAGE));
   }
 
+  /** A line that a full disk has torn is taken back, or the next would make it unreadable. */
   private void append(String text) throws IOException {
-    Files.writeString(
-        dir.resolve(RESULTS),
-        text,
-        StandardOpenOption.CREATE,
-        StandardOpenOption.APPEND,
-        StandardOpenOption.SYNC);
+    try (RandomAccessFile file = new RandomAccessFile(dir().resolve(RESULTS).toFile(), "rws")) {
+      long end = file.length();
+      try {
+        file.seek(end);
+        file.write(text.getBytes(StandardCharsets.UTF_8));
+      } catch (IOException full) {
+        file.setLength(end);
+        throw full;
+      }
+    }
   }
 
   /** Puts the verdict in the last line, as the results are often all that is kept of a night. */
   private void close(String verdict) throws IOException {
-    List<ObjectNode> lines = Results.soFar(dir.resolve(RESULTS), ObjectNode.class);
+    List<ObjectNode> lines = Results.soFar(dir().resolve(RESULTS), ObjectNode.class);
     if (!lines.isEmpty()) {
       lines.get(lines.size() - 1).put(Results.CAMPAIGN, verdict);
     }
-    if (Files.exists(dir.resolve(RESULTS))) {
+    if (Files.exists(dir().resolve(RESULTS))) {
       RunFolder.replaceDurably(
-          dir.resolve(RESULTS),
+          dir().resolve(RESULTS),
           lines.stream().map(line -> line + "\n").collect(Collectors.joining()));
     }
   }

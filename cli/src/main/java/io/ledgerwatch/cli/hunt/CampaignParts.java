@@ -1,9 +1,11 @@
 package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.cli.launch.SavedRun;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.report.view.CampaignChanges;
 import io.ledgerwatch.report.view.CampaignPage;
+import io.ledgerwatch.report.view.CampaignProgress;
 import io.ledgerwatch.report.view.RunResult;
 import java.io.File;
 import java.io.IOException;
@@ -88,12 +90,21 @@ public final class CampaignParts {
     return whole(bySeed);
   }
 
-  /** What `collect` would say of one campaign's folder. Nothing is written. */
-  static CampaignPage pageOf(Path dir) throws IOException {
+  /**
+   * What `collect` would say of one campaign's folder. Nothing is written.
+   *
+   * @param progress the campaign's own last word, if it has not ended
+   */
+  static CampaignPage pageOf(Path dir, Optional<CampaignProgress> progress) throws IOException {
     CampaignParts alone = new CampaignParts(List.of(dir));
     Whole<RunResult> whole = alone.whole(alone.read(RunResult.class, run -> run));
     return new CampaignFolder(dir)
-        .page(whole.charter, whole.lines, CampaignChanges.NONE, whole.lacks, null);
+        .page(
+            whole.charter,
+            whole.lines,
+            CampaignChanges.NONE,
+            whole.lacks,
+            progress.map(told -> told.with(whole.lines)).orElse(null));
   }
 
   /**
@@ -197,6 +208,7 @@ public final class CampaignParts {
               !file.equals(data)
                   && !FileUtils.isSymlink(file)
                   && (file.isFile() || file.isDirectory()));
+      new SavedRun(from.resolve(run)).completeIn(to.resolve(run));
     }
     if (Files.exists(from.resolve(run + ".log"))) {
       Files.copy(from.resolve(run + ".log"), to.resolve(run + ".log"));

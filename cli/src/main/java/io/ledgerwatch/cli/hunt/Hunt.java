@@ -79,10 +79,11 @@ public final class Hunt {
                 untilFailure,
                 keep,
                 Optional.ofNullable(earlier)));
-    CampaignFolder folder = new CampaignFolder(resume ? out.toResume() : out.create());
+    CampaignFolder folder =
+        new CampaignFolder(HeldFolder.of(resume ? out.toResume() : out.create()));
     try (FileChannel lock = FileChannel.open(folder.dir().resolve(OutFolder.LOCK), CREATE, WRITE)) {
       if (lock.tryLock() == null) {
-        throw new UsageException("a campaign is under way in " + folder.dir());
+        throw new UsageException("a campaign is under way in " + folder.held().name());
       }
       if (resume) {
         campaign.resume(folder);

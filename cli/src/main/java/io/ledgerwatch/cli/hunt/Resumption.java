@@ -22,7 +22,7 @@ final class Resumption {
    * @throws UsageException if the folder holds another campaign, or a fault may still be in force
    */
   static List<RunResult> results(CampaignFolder out, Charter asked, Plan plan) throws IOException {
-    Path dir = out.dir();
+    Path dir = out.held().name();
     if (!CampaignParts.anyIn(List.of(dir))) {
       return List.of();
     }
@@ -47,11 +47,12 @@ final class Resumption {
     }
     out.reopen();
     for (RunResult failure : unlisted.failures()) {
+      var unused = new RunProcess(out.held(), failure.name(), plan).settle();
       System.out.print(out.add(failure));
       results.add(failure);
     }
     for (long seed : UnlistedRuns.in(dir, asked.seeds(), results).seeds()) {
-      new RunProcess(dir, "seed-" + seed, plan).delete();
+      new RunProcess(out.held(), "seed-" + seed, plan).deleteIfClear();
     }
     return results;
   }

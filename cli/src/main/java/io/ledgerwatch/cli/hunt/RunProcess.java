@@ -1,11 +1,14 @@
 package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.api.CheckQuery;
+import io.ledgerwatch.cli.launch.SavedRun;
+import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.process.Jvm;
 import io.ledgerwatch.cli.process.Parent;
+import io.ledgerwatch.cli.process.Reaper;
 import io.ledgerwatch.cli.process.Tether;
 import io.ledgerwatch.cli.process.WarmJvm;
 import io.ledgerwatch.cli.process.WarmJvms;
@@ -29,7 +32,7 @@ import org.apache.commons.io.file.PathUtils;
  * The user's own {@code run} command in a process of its own, so that one which hangs costs only
  * itself. Its folder, its plan and what it printed lie side by side in {@code parent}.
  */
-public record RunProcess(Path parent, String name, Plan plan) {
+public record RunProcess(HeldFolder parent, String name, Plan plan) {
   /** By name, as in the start script: it is another program to this one. */
   private static final String MAIN_CLASS = "io.ledgerwatch.cli.Main";
 
@@ -41,18 +44,24 @@ public record RunProcess(Path parent, String name, Plan plan) {
   /** How long a run that is told to stop gets to end its processes. */
   private static final Duration STOPPING = Duration.ofSeconds(30);
 
+  /** For a parent that is known by its name alone. */
+  public RunProcess(Path parent, String name, Plan plan) {
+    this(new HeldFolder(parent, parent), name, plan);
+  }
+
   public Path folder() {
-    return parent.resolve(name);
+    return parent.name().resolve(name);
   }
 
   public Path log() {
-    return parent.resolve(name + ".log");
+    return parent.name().resolve(name + ".log");
   }
 
   /** Runs in a launcher that may have run other plans, printing to its log. Gives the status. */
   public int execute() throws IOException, InterruptedException {
-    Files.writeString(planFile(), plan.toToml());
-    Files.writeString(log(), "");
+    parent.requireInPlace();
+    Files.writeString(reach(planFile()), plan.toToml());
+    Files.writeString(reach(log()), "");
     Tether.require();
     WarmJvm launcher =
         WarmJvms.OF_PROCESS.begin(
@@ -117,17 +126,31 @@ public record RunProcess(Path parent, String name, Plan plan) {
     return status.join();
   }
 
-  /** Its report, if it left one. */
-  Optional<Report> report() {
-    return report(folder());
-  }
-
-  static Optional<Report> report(Path folder) {
+  /** Its report as it stands, while it is under way. */
+  Optional<Report> reportSoFar() {
     try {
-      return Optional.of(Report.read(folder));
+      return Optional.of(Report.read(reach(folder())));
     } catch (IOException none) {
       return Optional.empty();
     }
+  }
+
+  /**
+   * What it has left, once its launcher has ended. If that was killed, the nodes are ended first,
+   * since they may yet save a finding.
+   */
+  SavedRun settle() throws IOException {
+    Path dir = parent.place().resolve(name);
+    RunFolder run = new RunFolder(dir);
+    if (Files.exists(run.running())) {
+      var unused = Reaper.reapUnlessInUse(run);
+    }
+    new SavedRun(dir).completeIn(dir);
+    return new SavedRun(dir);
+  }
+
+  boolean hasFolder() {
+    return Files.exists(reach(folder()));
   }
 
   /** What to say of it if it has no report that fits its exit status. */
@@ -144,20 +167,32 @@ public record RunProcess(Path parent, String name, Plan plan) {
   }
 
   /** A process that was killed may have ended in the middle of a character. */
-  private String printed() {
+  String printed() {
     try {
-      return new String(Files.readAllBytes(log()), StandardCharsets.UTF_8);
+      return new String(Files.readAllBytes(reach(log())), StandardCharsets.UTF_8);
     } catch (IOException none) {
       return "";
     }
   }
 
+  /** Deletes it, unless it has a finding. */
+  void deleteIfClear() throws IOException {
+    if (!new SavedRun(reach(folder())).hasAFinding()) {
+      delete();
+    }
+  }
+
+  /** Only for a run whose finding was planted, or is one that another run keeps. */
   public void delete() throws IOException {
     for (Path path : List.of(folder(), planFile(), log())) {
-      if (Files.exists(path)) {
-        PathUtils.delete(path);
+      if (Files.exists(reach(path))) {
+        PathUtils.delete(reach(path));
       }
     }
+  }
+
+  private Path reach(Path named) {
+    return parent.way().resolve(named.getFileName());
   }
 
   /** The most that faults can add by waiting for the store, and for their commands. */
@@ -189,6 +224,6 @@ public record RunProcess(Path parent, String name, Plan plan) {
   }
 
   private Path planFile() {
-    return parent.resolve(name + ".toml");
+    return parent.name().resolve(name + ".toml");
   }
 }

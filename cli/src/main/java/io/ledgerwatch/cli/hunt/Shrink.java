@@ -157,7 +157,8 @@ final class Shrink {
       } else if (next.isPresent() || underWay.stream().anyMatch(this::isSmaller)) {
         Outcome outcome = take();
         System.err.println(
-            size(outcome.plan, MOST_NAMED) + (outcome.fails ? ": fails" : ": does not fail"));
+            size(outcome.plan, MOST_NAMED)
+                + (outcome.fails ? ": fails" : ": does not give that failure"));
         if (outcome.fails && isSmaller(outcome.plan)) {
           best = outcome.plan;
         }

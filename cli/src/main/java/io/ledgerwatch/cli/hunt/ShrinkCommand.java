@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.cli.launch.Preflight;
+import io.ledgerwatch.cli.launch.SavedRun;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
@@ -8,6 +9,7 @@ import io.ledgerwatch.cli.plan.Units;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Violation;
+import io.ledgerwatch.report.Words;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,8 +77,9 @@ public final class ShrinkCommand implements Callable<Integer> {
     int atOnce = jobs.of(whole);
     Path dir = out.create();
     ExecutorService pool = Executors.newFixedThreadPool(atOnce);
+    HeldFolder held = HeldFolder.of(dir);
+    Tries runs = new Tries(whole, report, held);
     try {
-      Tries runs = new Tries(whole, report, dir);
       Shrink shrink = new Shrink(runs.symptom(), runs, pool, atOnce, tries, limit);
       Plan smallest =
           shrink
@@ -92,11 +95,12 @@ public final class ShrinkCommand implements Callable<Integer> {
         return 3;
       }
       Path file = dir.resolve("plan.toml");
-      RunFolder.replace(file, smallest.toToml());
+      Path way = held.way().resolve(file.getFileName());
+      RunFolder.replace(way, smallest.toToml());
       String rate =
           "It gave %s in %d of %d further runs."
               .formatted(violation.kind(), shrink.failures(smallest, repeats), repeats);
-      RunFolder.replace(file, "# " + rate + "\n" + smallest.toToml());
+      RunFolder.replace(way, "# " + rate + "\n" + smallest.toToml());
       System.out.printf("REPRODUCED by %s: %s. %s%n", file, Shrink.size(smallest), rate);
       runs.keepOnly(smallest)
           .ifPresent(
@@ -104,12 +108,13 @@ public final class ShrinkCommand implements Callable<Integer> {
       return 0;
     } finally {
       pool.shutdownNow();
+      runs.others().forEach(line -> System.out.println(Words.printable(line)));
     }
   }
 
   private Report report() {
     try {
-      Report report = Report.read(run);
+      Report report = SavedRun.reportOf(run);
       if (report.violations().isEmpty()) {
         throw new UsageException(run + " found no violation, so there is nothing to shrink");
       }

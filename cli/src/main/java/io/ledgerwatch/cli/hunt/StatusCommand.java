@@ -1,7 +1,7 @@
 package io.ledgerwatch.cli.hunt;
 
+import io.ledgerwatch.cli.launch.SavedRun;
 import io.ledgerwatch.cli.plan.UsageException;
-import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Words;
 import io.ledgerwatch.report.view.Summary;
 import java.io.IOException;
@@ -26,7 +26,7 @@ public final class StatusCommand implements Runnable {
       List<String> lines =
           CampaignParts.anyIn(List.of(dir))
               ? new CampaignFolder(dir).status()
-              : Summary.status(Report.read(dir), dir, Instant.now());
+              : Summary.status(SavedRun.reportOf(dir), dir, Instant.now());
       lines.forEach(line -> System.out.println(Words.printable(line)));
     } catch (IOException e) {
       throw new UsageException(String.valueOf(e.getMessage()), e);

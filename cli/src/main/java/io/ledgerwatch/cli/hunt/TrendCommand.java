@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.command.RunCommand;
+import io.ledgerwatch.cli.launch.SavedRun;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.report.Report;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
@@ -99,7 +101,7 @@ public final class TrendCommand implements Callable<Integer> {
     Path file = dir.resolve(CampaignFolder.RESULTS);
     CampaignPage page;
     if (CampaignParts.anyIn(List.of(dir))) {
-      page = CampaignParts.pageOf(dir);
+      page = CampaignParts.pageOf(dir, Optional.empty());
       plans.add(Charter.read(dir).identity());
     } else {
       List<String> lacks =
@@ -129,7 +131,7 @@ public final class TrendCommand implements Callable<Integer> {
       if (isCampaign(dir)) {
         return campaign(dir);
       }
-      Report report = Report.read(dir);
+      Report report = SavedRun.reportOf(dir);
       return new Trend.Folder(
           dir.toString(), report.verdict(), false, List.of(RunFigures.of(report)));
     } catch (IOException e) {

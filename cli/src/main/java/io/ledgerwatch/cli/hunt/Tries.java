@@ -1,5 +1,7 @@
 package io.ledgerwatch.cli.hunt;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import io.ledgerwatch.api.Ingredient.Kind;
 import io.ledgerwatch.cli.plan.ExitStatus;
 import io.ledgerwatch.cli.plan.IngredientDefinition;
@@ -9,28 +11,32 @@ import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Violation;
 import io.ledgerwatch.report.WrittenAs;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The runs of a shrink, and whether each fails as the original did. Thread-safe. */
 final class Tries implements Shrink.Trial {
-  private final Path out;
+  private final HeldFolder out;
   private final Map<String, IngredientDefinition> known;
   private final Violation original;
+  private final List<String> kinds;
   private final Symptom symptom;
   private final AtomicInteger runs = new AtomicInteger();
 
-  /** One run of each plan that has failed. The folders of all others are removed. */
+  private final List<String> others = new CopyOnWriteArrayList<>();
+
+  /** One run of each plan that has failed alike, and in no other way. */
   private final Map<Plan, RunProcess> examples = new ConcurrentHashMap<>();
 
-  Tries(Plan whole, Report report, Path out) {
+  Tries(Plan whole, Report report, HeldFolder out) {
     this.out = out;
     known = whole.store().ingredients().known(whole.store().kind());
     original = report.violations().get(0);
+    kinds = report.violations().stream().map(Violation::kind).toList();
     symptom = symptom(report, original);
   }
 
@@ -44,18 +50,40 @@ final class Tries implements Shrink.Trial {
     if (run.execute() == ExitStatus.BAD_USAGE) {
       throw new UsageException(
           "a run was refused, which shows nothing. %s says: %.500s"
-              .formatted(run.log(), Files.readString(run.log()).strip()));
+              .formatted(run.log(), run.printed().strip()));
     }
-    boolean fails =
-        run.report()
-            .filter(
-                report -> report.violations().stream().anyMatch(one -> isAlike(plan, report, one)))
-            .isPresent();
-    RunProcess spent = fails ? examples.put(plan, run) : run;
-    if (spent != null) {
-      spent.delete();
+    return judge(run);
+  }
+
+  /** Whether a try that has ended failed alike. One that has another finding keeps its folder. */
+  boolean judge(RunProcess run) throws IOException {
+    Optional<Report> report = run.settle().report();
+    Map<Boolean, List<Violation>> alike =
+        report.stream()
+            .flatMap(one -> one.violations().stream())
+            .collect(partitioningBy(one -> isAlike(run.plan(), report.orElseThrow(), one)));
+    List<Violation> unlike = alike.getOrDefault(false, List.of());
+    boolean fails = !alike.getOrDefault(true, List.of()).isEmpty();
+    // The original's own further findings are no news.
+    if (!unlike.isEmpty()
+        && !(fails && unlike.stream().map(Violation::kind).allMatch(kinds::contains))) {
+      others.add(
+          "ANOTHER VIOLATION: %s found %s, and is kept in %s"
+              .formatted(run.name(), unlike.get(0).kind(), run.folder()));
+    } else if (fails) {
+      RunProcess spent = examples.put(run.plan(), run);
+      if (spent != null) {
+        spent.delete();
+      }
+    } else {
+      run.deleteIfClear();
     }
     return fails;
+  }
+
+  /** A sentence for each try that found a violation unlike the original's. */
+  List<String> others() {
+    return List.copyOf(others);
   }
 
   /** Gives a run of this plan that has failed, and removes those of other plans. */

@@ -2,9 +2,9 @@ package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.cli.launch.SavedRun;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.view.RunResult;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,20 +34,26 @@ record UnlistedRuns(Path dir, List<Long> seeds) {
 
   private Optional<RunResult> failure(long seed) {
     String name = "seed-" + seed;
-    try {
-      Report report = Report.read(dir.resolve(name));
-      RunResult result = RunResult.of(name, seed, report, false, 0);
-      boolean ranToItsEnd =
-          report.ended()
-              && report.reasons().stream().noneMatch(why -> why.code() == ReasonCode.INTERRUPTED);
-      if (report.verdict() == Verdict.FAIL || (ranToItsEnd && result.exitStatus() != 0)) {
-        return Optional.of(result);
-      }
-    } catch (IOException damaged) {
-      // Its evidence may be whole.
+    SavedRun saved = new SavedRun(dir.resolve(name));
+    if (saved.hasAFinding()) {
+      return Optional.of(failed(name, seed, saved, false, 0));
     }
+    return saved
+        .report()
+        .filter(Report::ended)
+        .filter(
+            one -> one.reasons().stream().noneMatch(why -> why.code() == ReasonCode.INTERRUPTED))
+        .filter(one -> one.exitStatus() != 0)
+        .map(one -> RunResult.of(name, seed, one, false, 0));
+  }
+
+  /** The result of a run that has a finding. */
+  static RunResult failed(String name, long seed, SavedRun saved, boolean mayElect, long atMillis) {
     String text = "It left evidence of a violation, and no report of it.";
-    return Optional.of(RunResult.bare(name, Verdict.FAIL, seed, "violation", text, 0))
-        .filter(any -> Files.exists(dir.resolve(name).resolve("evidence/violation-1.zip")));
+    return saved
+        .report()
+        .filter(one -> one.verdict() == Verdict.FAIL)
+        .map(one -> RunResult.of(name, seed, one, mayElect, atMillis))
+        .orElseGet(() -> RunResult.bare(name, Verdict.FAIL, seed, "violation", text, atMillis));
   }
 }

@@ -68,6 +68,22 @@ public record RunFolder(Path root, Path way) {
     return data().resolve(node);
   }
 
+  /**
+   * A node's data folder, given the path at which an earlier launcher knew it. This folder may have
+   * been copied or moved since, and that path be another run's.
+   */
+  public Path ownData(String stored) {
+    String data = "/" + data().getFileName() + "/";
+    Path own =
+        Path.of(stored).startsWith(data())
+            ? Path.of(stored)
+            : data().resolve(stored.replaceFirst(".*" + data, ""));
+    if (!own.normalize().startsWith(data()) || own.normalize().equals(data())) {
+      throw new UsageException(root + " is damaged: " + stored + " is no node's folder in it");
+    }
+    return own.normalize();
+  }
+
   public Path logs() {
     return root.resolve("logs");
   }

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.process;
 
+import io.ledgerwatch.cli.node.Life;
 import io.ledgerwatch.cli.node.RunFolder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -92,9 +93,11 @@ public final class Clocks {
     }
   }
 
-  /** The library leaves shared memory behind when its process is killed. */
+  /**
+   * The library leaves shared memory behind when its process is killed. A live one keeps its own.
+   */
   static void cleanUpAfter(RunFolder folder, String node, long pid) throws IOException {
-    if (Files.exists(folder.clock(node))) {
+    if (Files.exists(folder.clock(node)) && Life.of(pid).isEmpty()) {
       Files.deleteIfExists(Path.of("/dev/shm/faketime_shm_" + pid));
       Files.deleteIfExists(Path.of("/dev/shm/sem.faketime_sem_" + pid));
     }

@@ -28,20 +28,22 @@ public final class Disks {
   /** Mounts a new disk with the folder's files on it. The image takes room only as it fills. */
   public static void attach(RunFolder folder, String node, Path dataDir) throws IOException {
     Files.createDirectories(folder.disks());
-    Files.createSymbolicLink(link(image(folder, node)), Files.createDirectories(dataDir));
+    Files.createSymbolicLink(
+        link(image(folder, node)),
+        folder.disks().relativize(Files.createDirectories(dataDir).toAbsolutePath()));
     long bytes = Math.min(MAX_BYTES, Files.getFileStore(dataDir).getUsableSpace());
-    run("attach", image(folder, node), Long.toString(bytes));
+    run("attach", folder, node, Long.toString(bytes));
   }
 
   /** Drops every write that was not synced. The node must be dead. */
   public static void cutPower(RunFolder folder, String node) throws IOException {
-    run("cut-power", image(folder, node), "");
+    run("cut-power", folder, node, "");
   }
 
   /** Keeps a later loss of power from taking back what a fault has done to a node's files. */
   public static void sync(RunFolder folder, String node) throws IOException {
     if (Files.exists(image(folder, node))) {
-      run("sync", image(folder, node), "");
+      run("sync", folder, node, "");
     }
   }
 
@@ -65,7 +67,7 @@ public final class Disks {
 
   private static Optional<IOException> detach(RunFolder folder, Path link) {
     try {
-      run("detach", image(folder, link.getFileName().toString()), "");
+      run("detach", folder, link.getFileName().toString(), "");
       Files.deleteIfExists(link);
       return Optional.empty();
     } catch (IOException e) {
@@ -78,12 +80,24 @@ public final class Disks {
     var unused = Shell.failure(SCRIPT, List.of("sweep", folder.disks().toString()));
   }
 
-  private static void run(String verb, Path image, String size) throws IOException {
-    String at = Files.readSymbolicLink(link(image)).toString();
+  private static void run(String verb, RunFolder folder, String node, String size)
+      throws IOException {
+    Path image = image(folder, node);
+    String at = mountPoint(folder, link(image)).toString();
     Optional<String> failure = Shell.failure(SCRIPT, List.of(verb, image.toString(), at, size));
     if (failure.isPresent()) {
       throw new IOException("the disk of " + at + " failed to " + verb + ": " + failure.get());
     }
+  }
+
+  /** It is always inside the folder that holds the image, wherever that was when the run began. */
+  private static Path mountPoint(RunFolder folder, Path link) throws IOException {
+    Path at =
+        folder.ownData(link.resolveSibling(Files.readSymbolicLink(link)).normalize().toString());
+    if (!at.toFile().getCanonicalFile().toPath().startsWith(folder.root().toRealPath())) {
+      throw new IOException(at + " leads out of the run's folder, so no disk is mounted there");
+    }
+    return at;
   }
 
   private static Path image(RunFolder folder, String node) {

@@ -15,10 +15,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 
@@ -43,6 +46,9 @@ public final class Reaper implements AutoCloseable {
 
   /** Well beyond the two waits of a reaping. */
   static final Duration TO_BE_REAPED = Duration.ofSeconds(60);
+
+  /** The kernel gives a process's start from the time of its boot, which is in whole seconds. */
+  private static final Duration START_IS_KNOWN_TO = Duration.ofSeconds(5);
 
   /** The descriptor on which each process of the run holds its node's registration open. */
   static final int MARK = 9;
@@ -121,6 +127,9 @@ public final class Reaper implements AutoCloseable {
       boolean free = take(lock, folder);
       if (free && Files.exists(folder.running())) {
         reap(folder);
+      } else if (free) {
+        // The last reaper may have been killed at its work.
+        Disks.detachAll(folder);
       }
       return free;
     }
@@ -128,6 +137,13 @@ public final class Reaper implements AutoCloseable {
 
   /** A process that has registered itself as a node. */
   record Registered(String node, long pid, Path file) {
+    /** One that began after the registration has only got the same id, as after a reboot. */
+    Optional<ProcessHandle> process() {
+      Instant latest = Instant.ofEpochMilli(file.toFile().lastModified()).plus(START_IS_KNOWN_TO);
+      return ProcessHandle.of(pid)
+          .filter(process -> process.info().startInstant().filter(latest::isBefore).isEmpty());
+    }
+
     /** For when it has ended. */
     void forget(RunFolder folder) throws IOException {
       Clocks.cleanUpAfter(folder, node, pid);
@@ -153,7 +169,10 @@ public final class Reaper implements AutoCloseable {
    * Process ids are reused, and a zombie counts as alive. Neither has the folder among its words.
    */
   static boolean runsIn(RunFolder folder, ProcessHandle process) {
-    return process.info().commandLine().orElse("").contains(folder.root() + "/");
+    // The path of one copy of a folder may be the end of another's.
+    return Pattern.compile("(^|[\\s=:,])[^\\s/]*" + Pattern.quote(folder.root() + "/"))
+        .matcher(process.info().commandLine().orElse(""))
+        .find();
   }
 
   /** False once the folder has been deleted, also if another run has made it again. */
@@ -166,6 +185,9 @@ public final class Reaper implements AutoCloseable {
     try (lock) {
       if (ownsFolder()) {
         reap(folder);
+      } else if (new RunFolder(folder.way()).id().equals(id)) {
+        // It was moved, with its disks.
+        reap(new RunFolder(folder.way().toRealPath()));
       } else {
         endThoseOfADeletedFolder(folder);
       }
@@ -180,7 +202,7 @@ public final class Reaper implements AutoCloseable {
     List<Registered> all = registered(folder);
     List<ProcessHandle> ours =
         all.stream()
-            .flatMap(each -> ProcessHandle.of(each.pid()).stream())
+            .flatMap(each -> each.process().stream())
             .filter(process -> runsIn(folder, process))
             .flatMap(process -> Stream.concat(process.descendants(), Stream.of(process)))
             // A spare reaper is the child of a node.

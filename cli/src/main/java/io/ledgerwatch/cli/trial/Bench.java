@@ -1,7 +1,7 @@
 package io.ledgerwatch.cli.trial;
 
+import io.ledgerwatch.cli.hunt.HeldFolder;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -18,7 +18,7 @@ final class Bench {
     void scored(Trial trial, Score score) throws IOException;
   }
 
-  static List<Score> run(List<Trial> trials, Path parent, int jobs, Listener listener)
+  static List<Score> run(List<Trial> trials, HeldFolder parent, int jobs, Listener listener)
       throws IOException, InterruptedException, ExecutionException {
     ExecutorService pool = Executors.newFixedThreadPool(jobs);
     try {

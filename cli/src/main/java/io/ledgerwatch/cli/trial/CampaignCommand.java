@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.trial;
 
 import io.ledgerwatch.cli.hunt.CampaignFolder;
 import io.ledgerwatch.cli.hunt.Charter;
+import io.ledgerwatch.cli.hunt.HeldFolder;
 import io.ledgerwatch.cli.hunt.Hunt;
 import io.ledgerwatch.cli.hunt.Jobs;
 import io.ledgerwatch.cli.hunt.OutFolder;
@@ -72,12 +73,13 @@ public final class CampaignCommand implements Callable<Integer> {
     }
     List<Trial> trials = own.stream().mapToObj(Draw::trial).toList();
     int atOnce = jobs.count();
-    CampaignFolder folder = new CampaignFolder(out.create());
+    CampaignFolder folder = new CampaignFolder(HeldFolder.of(out.create()));
     Charter charter = Charter.ofTrials(own);
     folder.show(charter, List.of(), List.of());
-    System.err.printf("%d runs, %d at a time, in %s%n", trials.size(), atOnce, folder.dir());
+    System.err.printf(
+        "%d runs, %d at a time, in %s%n", trials.size(), atOnce, folder.held().name());
     List<Score> scores =
-        Bench.run(trials, folder.dir(), atOnce, (trial, score) -> record(folder, trial, score));
+        Bench.run(trials, folder.held(), atOnce, (trial, score) -> record(folder, trial, score));
     folder.show(
         charter.at(Charter.Stage.FINISHED), new CampaignSummary(scores).results(), List.of());
     return summarize(scores, System.err);
@@ -86,7 +88,7 @@ public final class CampaignCommand implements Callable<Integer> {
   private void record(CampaignFolder folder, Trial trial, Score score) throws IOException {
     System.out.print(folder.add(score));
     if (!keep && score.judgement() == Grade.RIGHT) {
-      new RunProcess(folder.dir(), trial.name(), trial.plan()).delete();
+      new RunProcess(folder.held(), trial.name(), trial.plan()).delete();
     }
   }
 

@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.trial;
 
 import io.ledgerwatch.cli.command.PlanArguments;
+import io.ledgerwatch.cli.hunt.HeldFolder;
 import io.ledgerwatch.cli.hunt.Jobs;
 import io.ledgerwatch.cli.hunt.OutFolder;
 import io.ledgerwatch.cli.plan.UsageException;
@@ -75,7 +76,7 @@ public final class SelftestCommand implements Callable<Integer> {
     List<Score> scores =
         Bench.run(
             trials,
-            parent,
+            HeldFolder.of(parent),
             atOnce,
             (trial, score) -> System.out.println(SelftestTable.row(score, copies)));
 

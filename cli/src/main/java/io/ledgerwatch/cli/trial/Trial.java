@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.trial;
 
 import io.ledgerwatch.audit.evidence.Replay;
 import io.ledgerwatch.audit.evidence.UnreadableEvidenceException;
+import io.ledgerwatch.cli.hunt.HeldFolder;
 import io.ledgerwatch.cli.hunt.RunProcess;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Plan;
@@ -21,7 +22,7 @@ record Trial(String name, Plan plan) {
   }
 
   /** Runs in a new folder under {@code parent}, printing to a file beside it. */
-  Score run(Path parent) throws IOException, InterruptedException {
+  Score run(HeldFolder parent) throws IOException, InterruptedException {
     RunProcess run = new RunProcess(parent, name, plan);
     return score(run.folder(), run.execute());
   }

@@ -49,7 +49,7 @@ case $1 in
   probe)
     [ "$(id -u)" = 0 ] || { echo "root, to mount a disk image" && exit 1; }
     [ -w /dev/loop-control ] || { echo "Linux with loop devices" && exit 1; }
-    for tool in mkfs.ext4 mount mountpoint losetup flock truncate perl; do
+    for tool in mkfs.ext4 mount mountpoint findmnt losetup flock truncate perl; do
       command -v $tool >/dev/null || { echo "the program $tool" && exit 1; }
     done
     losetup --find >/dev/null 2>&1 || { echo "a free loop device" && exit 1; }
@@ -82,6 +82,8 @@ case $1 in
     [ -f "$image" ] || exit 0
     mkdir -p "$folder"
     mountpoint -q "$folder" || mount_disk
+    losetup --associated "$image" --noheadings --output NAME | grep -qxF "$(findmnt -no SOURCE "$folder" | tail -n 1)" ||
+      { echo "$folder is another disk" && exit 1; }
     rm -rf "$image.files"
     copied=0
     cp -a "$folder" "$image.files" || copied=$?

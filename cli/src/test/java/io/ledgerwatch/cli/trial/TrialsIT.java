@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.cli.hunt.HeldFolder;
 import io.ledgerwatch.cli.hunt.Jobs;
 import io.ledgerwatch.cli.plan.PlanFile;
 import java.nio.file.Path;
@@ -27,7 +28,7 @@ class TrialsIT {
     List<Score> scores =
         Bench.run(
             trials,
-            dir,
+            HeldFolder.of(dir),
             JOBS,
             (trial, score) -> System.out.println(SelftestTable.row(score, trial.copies())));
 
@@ -42,7 +43,7 @@ class TrialsIT {
         List.of("clean", "restored-members", "late-leg", "outdated-reads", "untold-rollback");
     List<Trial> trials = rows.stream().map(new Selftest(plan, null, 1)::trial).toList();
 
-    List<Score> scores = Bench.run(trials, dir, JOBS, (trial, score) -> {});
+    List<Score> scores = Bench.run(trials, HeldFolder.of(dir), JOBS, (trial, score) -> {});
 
     assertThat(scores).as("runs in %s", dir).hasSameSizeAs(trials).allMatch(Selftest::holds);
   }
@@ -62,7 +63,7 @@ class TrialsIT {
   private void expectToHold(long firstSeed, long lastSeed) throws Exception {
     List<Trial> trials = LongStream.rangeClosed(firstSeed, lastSeed).mapToObj(Draw::trial).toList();
 
-    List<Score> scores = Bench.run(trials, dir, JOBS, (trial, score) -> {});
+    List<Score> scores = Bench.run(trials, HeldFolder.of(dir), JOBS, (trial, score) -> {});
 
     CampaignSummary summary = new CampaignSummary(scores);
     assertThat(summary.holds()).as("%s%n%s", dir, String.join("\n", summary.lines())).isTrue();

@@ -58,6 +58,13 @@ public record CampaignProgress(
     }
   }
 
+  /** The same, counting these results. A run that has failed has one before it has ended. */
+  public CampaignProgress with(List<RunResult> results) {
+    List<String> red =
+        results.stream().filter(one -> one.verdict() == Verdict.FAIL).map(RunResult::name).toList();
+    return new CampaignProgress(updatedAt, seeds, results.size(), red, running, endsAt);
+  }
+
   /** Such as {@code 12 of 200 seeds are done, and 1 failed}. */
   public String headline() {
     return "%s of %s seeds are done, and %s failed"

@@ -1,0 +1,124 @@
+package io.ledgerwatch.cli.hunt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.PlanFile;
+import io.ledgerwatch.cli.trial.CollectCommand;
+import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.ReportJson;
+import io.ledgerwatch.report.view.CampaignProgress;
+import io.ledgerwatch.report.view.RunResult;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A stored run that failed stands in for one whose launcher died before it reported that. */
+class SavedFindingsTest {
+  private static final Plan PLAN = PlanFile.of("plan", "duration = '1s'").plan();
+  private static final Charter CHARTER =
+      Charter.of(Seeds.of("1", "1/1"), PLAN, Set.of(), List.of());
+
+  @TempDir Path dir;
+  private Path night = Path.of("");
+  private Path run = Path.of("");
+  private Report whole;
+
+  @BeforeEach
+  void leaveTheFindingOnlyWithTheNodes() throws IOException {
+    night = Files.createDirectory(dir.resolve("night"));
+    run = night.resolve("seed-1");
+    new CampaignFolder(night).show(CHARTER, List.of(), List.of());
+    try (FileSystem zip =
+            FileSystems.newFileSystem(Path.of("src/test/resources/release-0.5.0.zip"));
+        Stream<Path> files = Files.walk(zip.getPath("failed"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, run.resolve(zip.getPath("failed").relativize(file).toString()));
+      }
+    }
+    whole = Report.read(run);
+    ObjectNode early = ReportJson.MAPPER.valueToTree(whole);
+    early.put("verdict", "inconclusive").put("ended", false).putArray("violations");
+    early.putArray("reasons");
+    Files.writeString(run.resolve(Report.FILE), early.toString());
+    PathUtils.deleteDirectory(run.resolve("evidence"));
+  }
+
+  @Test
+  void aResumedCampaignKeepsTheRunAndWritesItsEvidence() throws IOException {
+    assertThat(Resumption.results(new CampaignFolder(night), CHARTER, PLAN))
+        .extracting(RunResult::verdict)
+        .containsExactly(Verdict.FAIL);
+    requireReported(run);
+  }
+
+  @Test
+  void collectCountsItAndWritesItsEvidenceOnlyInTheNewFolder() throws IOException {
+    Path out = dir.resolve("out");
+    assertThat(CommandLine.populateCommand(new CollectCommand(), night + "", "--out=" + out).call())
+        .isOne();
+    requireReported(out.resolve("seed-1"));
+    assertThat(run.resolve("evidence")).doesNotExist();
+  }
+
+  @Test
+  void statusCountsItThoughTheCampaignLastSaidThatNoneFailed() throws IOException {
+    ReportJson.MAPPER.writeValue(
+        night.resolve("progress.json"),
+        new CampaignProgress(Instant.EPOCH, 1, 0, List.of(), List.of(), null));
+
+    assertThat(String.join("\n", new CampaignFolder(night).status()))
+        .contains("STOPPED", "and 1 failed", "seed-1");
+  }
+
+  @Test
+  void shrinkKeepsATryThatFailedInAnotherWay() throws IOException {
+    ObjectNode original = ReportJson.MAPPER.valueToTree(whole);
+    original.get("violations").forEach(one -> ((ObjectNode) one).put("kind", "stray-write"));
+    HeldFolder out = HeldFolder.of(night);
+    Tries tries = new Tries(PLAN, ReportJson.MAPPER.treeToValue(original, Report.class), out);
+
+    assertThat(tries.judge(new RunProcess(out, "seed-1", PLAN))).isFalse();
+    assertThat(tries.others()).singleElement().asString().contains("missing-leg", run.toString());
+    requireReported(run);
+  }
+
+  @Test
+  void aCampaignWhoseFolderWasMovedLeavesAloneTheOneThatHasItsName() throws IOException {
+    CampaignFolder old = new CampaignFolder(HeldFolder.of(night));
+    Path aside = Files.move(night, dir.resolve("aside"));
+    Path tonights = Files.createDirectories(run);
+    RunProcess seed = new RunProcess(old.held(), "seed-1", PLAN);
+
+    assertThat(seed.settle().hasAFinding()).isTrue();
+    requireReported(aside.resolve("seed-1"));
+    old.add(RunResult.bare("seed-1", Verdict.PASS, 1, null, "", 0));
+    old.show(CHARTER, List.of(), List.of());
+    seed.delete();
+    assertThatThrownBy(seed::execute).hasMessageContaining("was moved");
+    assertThat(night.toFile().list()).containsExactly("seed-1");
+    assertThat(tonights).isEmptyDirectory();
+  }
+
+  private void requireReported(Path folder) throws IOException {
+    Report report = Report.read(folder);
+    assertThat(report.verdict()).isEqualTo(Verdict.FAIL);
+    assertThat(report.violations().get(0).firstBadCommit())
+        .isEqualTo(whole.violations().get(0).firstBadCommit());
+    assertThat(folder.resolve("evidence/violation-1.zip")).isNotEmptyFile();
+  }
+}
