@@ -8,6 +8,9 @@ public interface IngredientSupport {
   /** Refuses the ingredients that do not go with the other settings. It starts nothing. */
   void validate(StoreSettings settings);
 
+  /** Refuses those that would keep a plan's checks from reading the run's tables. */
+  default void validateBesideChecks(StoreSettings settings) {}
+
   /** The store's release, such as "17.2". A throwaway cluster may not have been started yet. */
   String release(StoreSettings settings);
 

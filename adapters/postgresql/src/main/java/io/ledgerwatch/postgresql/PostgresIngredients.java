@@ -24,6 +24,8 @@ import java.util.regex.Pattern;
  */
 final class PostgresIngredients implements IngredientSupport {
   private static final Pattern BANK_TABLE = Pattern.compile("\\{(account|receipt|marker)}");
+  private static final Pattern ROW_SECURITY =
+      Pattern.compile("(?i)" + BANK_TABLE + "[^;]*ENABLE\\s+ROW\\s+LEVEL\\s+SECURITY");
 
   static IngredientSql sql(SchemaNames layout) {
     return new IngredientSql(
@@ -59,6 +61,18 @@ final class PostgresIngredients implements IngredientSupport {
       if (needsProcedure && ingredient.kind() == Ingredient.Kind.SPELLING) {
         throw new IllegalArgumentException(
             "a spelling sends each transfer by itself, straight to the primary, so it does not go with a pooler, batch, wait_for or query_timeout_seconds");
+      }
+    }
+  }
+
+  /** A check runs as a role that may have no row hidden from it, and may not bypass a policy. */
+  @Override
+  public void validateBesideChecks(StoreSettings settings) {
+    for (Ingredient one : settings.ingredients()) {
+      if (one.sql().stream().anyMatch(ROW_SECURITY.asPredicate())) {
+        throw new IllegalArgumentException(
+            "\"%s\" turns on row security, under which the plan's checks cannot read the table"
+                .formatted(one.name()));
       }
     }
   }

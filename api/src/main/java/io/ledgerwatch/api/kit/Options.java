@@ -166,7 +166,15 @@ public final class Options {
         .map(path -> programs(Stream.of(Path.of(path))).findFirst())
         .orElseGet(() -> onPath(program))
         .map(Path::toString)
-        .orElseThrow(() -> noProgram(program, howToInstall));
+        .orElseThrow(
+            () ->
+                text("binary")
+                    .map(
+                        path ->
+                            new IllegalArgumentException(
+                                "cannot find the program %s at %s; store.options.binary must name that file"
+                                    .formatted(program, path)))
+                    .orElseGet(() -> noProgram(program, howToInstall)));
   }
 
   /** The refusal of a plan whose throwaway cluster has no server to run. */

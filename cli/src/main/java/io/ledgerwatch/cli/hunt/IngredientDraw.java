@@ -2,12 +2,12 @@ package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.api.Ingredient.Kind;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.cli.launch.Preflight;
 import io.ledgerwatch.cli.plan.IngredientDefinition;
 import io.ledgerwatch.cli.plan.Ingredients;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.plan.UsageException;
-import io.ledgerwatch.cli.store.Adapters;
 import io.ledgerwatch.cli.store.IngredientChecks;
 import io.ledgerwatch.report.Objectives;
 import io.ledgerwatch.report.view.RunResult;
@@ -78,6 +78,10 @@ final class IngredientDraw {
   private final Map<String, Integer> brokenRules = new HashMap<>();
   private final Map<String, Set<String>> tablesOf = new HashMap<>();
   private final Map<String, IngredientDefinition> known;
+
+  /** The settings in {@code never} whose values the plan gives without naming them. */
+  private final List<String> setByThePlan;
+
   private final PlanFile file;
   private final Plan base;
   private final Ingredients given;
@@ -91,6 +95,11 @@ final class IngredientDraw {
     base = file.plan();
     given = base.store().ingredients();
     known = given.known(base.store().kind());
+    setByThePlan =
+        given.never().stream()
+            .flatMap(List::stream)
+            .filter(name -> Objects.requireNonNull(known.get(name)).isSetIn(file))
+            .toList();
 
     for (IngredientDefinition one : known.values()) {
       tablesOf.put(one.name(), Symptom.tablesOf(known, one.name()));
@@ -243,7 +252,7 @@ final class IngredientDraw {
                     Comparator.comparingDouble(lot -> novelty(lot.getKey(), lot.getValue())))
                 .getKey();
         luck.remove(best);
-        if (objection(use, best.name()).isEmpty()) {
+        if (objection(use, best).isEmpty()) {
           use.add(best.name());
         }
       }
@@ -321,6 +330,15 @@ final class IngredientDraw {
     if (one.weight() == 0) {
       return Optional.of("it has the weight 0, so a run has it only if ingredients.use names it");
     }
+    if (one.group().equals(CLUSTER) && !base.store().endpoints().isEmpty()) {
+      return Optional.of("your own cluster is of the kind that the plan gives");
+    }
+    if (base.store().hasSetup()
+        && bearsOnALedger(one)
+        && (draw == null || !draw.contains(one.name()))) {
+      return Optional.of(
+          "it would change what the plan's setup counts on, so it is drawn only if ingredients.draw names it");
+    }
     for (String key : one.needs().keySet()) {
       if (one.kind() == Kind.SETTING && file.sets(key)) {
         return Optional.of("the plan sets " + key + " itself");
@@ -331,37 +349,57 @@ final class IngredientDraw {
     }
     List<String> with = new ArrayList<>(given.names());
     with.addAll(required(one));
-    return objection(with, one.name()).or(() -> refusalOfOptions(with, one));
+    return objection(with, one);
   }
 
-  /** It may start the server's program, so it is asked once for each ingredient, not each seed. */
-  private Optional<String> refusalOfOptions(List<String> with, IngredientDefinition one) {
+  /**
+   * A team's code is right only at its own isolation level, on its own kind of cluster and for the
+   * operations that it has. A setting that clashes with some shapes may clash with its tables.
+   */
+  private static boolean bearsOnALedger(IngredientDefinition one) {
+    return one.kind() == Kind.SETTING
+        && (!one.neverWith().isEmpty()
+            || one.needs().keySet().stream()
+                .anyMatch(key -> !key.startsWith("store.settings.") && !key.equals("load.skew")));
+  }
+
+  /** Why {@code run} would refuse the plan with this one more, or {@code never} forbids it. */
+  private Optional<String> objection(List<String> use, IngredientDefinition one) {
+    String added = one.name();
     try {
-      if (one.needs().keySet().stream().anyMatch(key -> key.startsWith("store."))) {
-        Adapters.validate(using(with, one.name()).plan(), true);
+      Plan plan = using(use, added).plan();
+      Set<String> before = inForce(base);
+      Set<String> after = inForce(plan);
+      if (given.never().stream()
+          .anyMatch(names -> after.containsAll(names) && !before.containsAll(names))) {
+        return Optional.of("ingredients.never forbids it");
       }
-      return Optional.empty();
-    } catch (UsageException refused) {
-      return Optional.of(String.valueOf(refused.getMessage()));
-    }
-  }
-
-  private Optional<String> objection(List<String> use, String added) {
-    List<String> all = Stream.concat(use.stream(), Stream.of(added)).toList();
-    if (given.never().stream()
-        .anyMatch(names -> all.containsAll(names) && !given.names().containsAll(names))) {
-      return Optional.of("ingredients.never forbids it");
-    }
-    try {
-      Plan.Store store = using(all).plan().store();
-      checks.validate(store);
-      checks.requireRelease(store);
+      checks.validate(plan);
+      checks.requireRelease(plan.store());
+      // The other checks may start the server's program, and only a changed key bears on them.
+      if (changesAKey(one)) {
+        Preflight.check(plan);
+      }
       return Optional.empty();
     } catch (UsageException refused) {
       return Optional.of(
           String.valueOf(refused.getMessage())
               .replaceFirst("^.*ingredients\\.use: (\"" + added + "\" )?", ""));
     }
+  }
+
+  /** Every spelling needs the style, which is the default. */
+  private static boolean changesAKey(IngredientDefinition one) {
+    return one.needs().keySet().stream()
+        .anyMatch(key -> one.kind() != Kind.SPELLING || !key.equals("load.style"));
+  }
+
+  private Set<String> inForce(Plan plan) {
+    return Stream.concat(
+            setByThePlan.stream(),
+            plan.store().ingredients().inForce(plan.store().kind()).stream()
+                .map(IngredientDefinition::name))
+        .collect(Collectors.toSet());
   }
 
   private PlanFile using(List<String> names, String... more) {

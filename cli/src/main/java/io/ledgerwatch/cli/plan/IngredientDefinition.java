@@ -138,6 +138,27 @@ public record IngredientDefinition(
     return ingredient.kind();
   }
 
+  /** Whether it has the SQL that comes with Ledgerwatch, also if a seed's plan has a copy. */
+  public boolean isBundledFor(String storeKind) {
+    IngredientDefinition bundled = IngredientReader.bundled(storeKind).get(name());
+    return bundled != null && bundled.ingredient.equals(ingredient);
+  }
+
+  /** Whether it is a setting whose values the plan gives by itself. */
+  public boolean isSetIn(PlanFile file) {
+    PlanTable root = file.root();
+    return kind() == Ingredient.Kind.SETTING
+        && needs.entrySet().stream()
+            .allMatch(
+                need ->
+                    root.given(need.getKey())
+                        .filter(
+                            is ->
+                                need.getValue().stream()
+                                    .anyMatch(value -> IngredientReader.same(is, value)))
+                        .isPresent());
+  }
+
   private static Map<String, List<String>> needs(PlanTable table) {
     Map<String, List<String>> needs = new TreeMap<>();
     for (String key : table.keys()) {

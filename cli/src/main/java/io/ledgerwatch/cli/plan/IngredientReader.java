@@ -54,22 +54,10 @@ final class IngredientReader {
 
     for (IngredientDefinition one : use) {
       defined.put(one.name(), one);
-      for (IngredientDefinition other : use) {
-        if (one.neverWith().contains(other.name()) && !other.equals(one)) {
-          throw table.error(
-              "use", "\"%s\" does not go with \"%s\"".formatted(one.name(), other.name()));
-        }
-      }
       if (!table.texts("use").containsAll(one.requires())) {
         throw table.error(
             "use",
             "\"%s\" requires %s too".formatted(one.name(), String.join(" and ", one.requires())));
-      }
-      if (!one.ownCluster() && !root.table("store").texts("endpoints").isEmpty()) {
-        throw table.error(
-            "use",
-            "\"%s\" needs a throwaway cluster, as it is not marked own_cluster: it may leave something behind, or disturb others"
-                .formatted(one.name()));
       }
     }
     meetNeeds(root, table, use);
@@ -145,7 +133,7 @@ final class IngredientReader {
                 .formatted(
                     name,
                     known.isEmpty()
-                        ? "this store has no bundled ingredients"
+                        ? "this store.kind has no bundled ingredients, so check how that is spelled"
                         : Spelling.hint(name, known.keySet())));
       }
       found.add(one);
@@ -180,7 +168,7 @@ final class IngredientReader {
     possible.forEach((key, values) -> root.supply(key, values.get(0)));
   }
 
-  private static boolean same(String one, String other) {
+  static boolean same(String one, String other) {
     JsonNode a = PlanFile.value(one);
     JsonNode b = PlanFile.value(other);
     return (a.isNumber() && b.isNumber())

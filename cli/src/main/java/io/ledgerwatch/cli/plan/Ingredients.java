@@ -57,6 +57,11 @@ public record Ingredients(
         .toList();
   }
 
+  /** All that a run has: those in use, those that they bring along, and the routine statements. */
+  public List<IngredientDefinition> inForce(String storeKind) {
+    return Stream.concat(use.stream(), implied(storeKind)).toList();
+  }
+
   /** Those that the adapter has to run, the routine statements among them. */
   List<Ingredient> withStatements(String storeKind) {
     return Stream.concat(

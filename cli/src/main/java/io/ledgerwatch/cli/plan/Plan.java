@@ -174,6 +174,11 @@ public record Plan(
       return jars.stream().filter(jar -> !Files.isRegularFile(Path.of(jar))).findFirst();
     }
 
+    /** Whether its tables, and the code behind them, are a team's own. */
+    public boolean hasSetup() {
+      return options.containsKey("setup");
+    }
+
     /** Whether the run starts a throwaway cluster for it. */
     public boolean throwaway() {
       return traits().hasEndpoints() && endpoints.isEmpty();

@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.plan;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.kit.Options;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,7 +87,9 @@ final class StoreReader {
         ingredients);
   }
 
-  /** An adapter is given the write endpoint as an option, and the whole path of a setup. */
+  /**
+   * An adapter is given the write endpoint as an option, and the whole path of a setup or a server.
+   */
   private static Map<String, String> options(PlanTable table) {
     table.table("options").forbid("is a key of [store] itself", Options.WRITE_ENDPOINT);
     Map<String, String> options = withoutSecrets(table.table("options"));
@@ -99,6 +102,13 @@ final class StoreReader {
     }
     options.computeIfPresent(
         "setup", (key, path) -> table.resolve(path).toAbsolutePath().toString());
+    // To another team's adapter, a bare name may mean a program on the path.
+    options.computeIfPresent(
+        "binary",
+        (key, path) ->
+            path.contains("/") || Files.exists(table.resolve(path))
+                ? table.resolve(path).toAbsolutePath().toString()
+                : path);
     return options;
   }
 

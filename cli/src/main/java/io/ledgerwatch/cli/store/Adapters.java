@@ -47,7 +47,7 @@ public final class Adapters {
     checkHolds(plan, adapter);
     telling("store", () -> validate(adapter, store.settings(), plan.needs(), mayStartPrograms));
     IngredientChecks ingredients = new IngredientChecks();
-    ingredients.validate(store);
+    ingredients.validate(plan);
     if (store.throwaway()) {
       ingredients.requireRelease(store);
     }

@@ -1,10 +1,12 @@
 package io.ledgerwatch.cli.store;
 
+import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.api.IngredientSupport;
 import io.ledgerwatch.api.kit.Release;
 import io.ledgerwatch.cli.plan.IngredientDefinition;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.UsageException;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -15,8 +17,32 @@ public final class IngredientChecks {
   private Optional<Release> release = Optional.empty();
 
   /** Makes the checks that need no connection. */
+  public void validate(Plan plan) {
+    validate(plan.store());
+    if (!plan.checks().isEmpty() && hasAny(plan.store())) {
+      Adapters.telling(
+          "ingredients.use",
+          () -> support(plan.store()).validateBesideChecks(plan.store().settings()));
+    }
+  }
+
+  /**
+   * The same, less what depends on the rest of the plan. Implied ingredients count as any other.
+   */
   public void validate(Plan.Store store) {
-    if (store.settings().ingredients().stream().anyMatch(one -> !one.routine())) {
+    List<IngredientDefinition> all = store.ingredients().inForce(store.kind());
+    for (IngredientDefinition one : all) {
+      Optional<String> why = objection(store, one, all);
+      if (why.isPresent()) {
+        String remedy =
+            store.ingredients().use().contains(one)
+                ? ""
+                : ". It has always = true, so list it in ingredients.never to go without it";
+        throw new UsageException(
+            "ingredients.use: \"%s\" %s%s".formatted(one.name(), why.get(), remedy));
+      }
+    }
+    if (hasAny(store)) {
       Adapters.telling("ingredients.use", () -> support(store).validate(store.settings()));
     }
   }
@@ -37,6 +63,28 @@ public final class IngredientChecks {
         }
       }
     }
+  }
+
+  private static boolean hasAny(Plan.Store store) {
+    return store.settings().ingredients().stream().anyMatch(one -> !one.routine());
+  }
+
+  private static Optional<String> objection(
+      Plan.Store store, IngredientDefinition one, List<IngredientDefinition> all) {
+    if (!one.ownCluster() && !store.endpoints().isEmpty()) {
+      return Optional.of(
+          "needs a throwaway cluster, as it is not marked own_cluster: it may leave something behind, or disturb others");
+    }
+    if (store.hasSetup()
+        && one.kind() == Ingredient.Kind.STATEMENT
+        && !one.always()
+        && one.isBundledFor(store.kind())) {
+      return Optional.of("is written for Ledgerwatch's own tables, and this plan has a setup");
+    }
+    return all.stream()
+        .filter(other -> one.neverWith().contains(other.name()) && !other.equals(one))
+        .map(other -> "does not go with \"%s\"".formatted(other.name()))
+        .findFirst();
   }
 
   private synchronized IngredientSupport support(Plan.Store store) {

@@ -2,11 +2,13 @@ package io.ledgerwatch.cli.hunt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.report.RunFigures;
 import io.ledgerwatch.report.view.RunResult;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -14,6 +16,9 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ingredients that a campaign draws. No server is needed. */
 class IngredientDrawTest {
@@ -136,6 +141,63 @@ class IngredientDrawTest {
         .flatExtracting(IngredientDrawTest::names)
         .containsOnly("small", "large", "hot", "dear");
     assertThat(new IngredientDraw(file).leftOut()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cards", "mariadb"})
+  void aTeamsLedgerRunsUnderItsOwnConditionsInEverySeed(String example) {
+    PlanFile file = PlanFile.read(Path.of("../examples/ledger", example + ".toml"));
+    Plan own = file.plan();
+    IngredientDraw draw = new IngredientDraw(file);
+
+    assertThat(draw.names()).contains("small-cache").doesNotContain("one-tablespace");
+    assertThat(LongStream.rangeClosed(1, 6).mapToObj(draw::plan))
+        .allSatisfy(
+            plan -> {
+              assertThat(plan.store().options()).isEqualTo(own.store().options());
+              assertThat(plan.needs().legs()).isEqualTo(own.needs().legs());
+              assertThat(plan.store().settings().ingredients())
+                  .extracting(Ingredient::name)
+                  .isSubsetOf(own.store().settings().ingredients().stream().map(Ingredient::name).toList());
+            });
+    assertThat(new IngredientDraw(file.set("ingredients.draw=['serializable']")).names())
+        .containsExactly("serializable");
+  }
+
+  @Test
+  void theKindOfATeamsOwnClusterIsNotDrawn() {
+    PlanFile own =
+        PlanFile.of("plan", "store = {kind = 'mariadb', endpoints = ['a:1', 'b:1', 'c:1']}")
+            .set("ingredients.draw=['galera', 'semi-sync', 'even-load']");
+
+    assertThat(new IngredientDraw(own).names()).containsExactly("even-load");
+  }
+
+  @Test
+  void whatARunWouldRefuseIsNotDrawn() {
+    PlanFile file =
+        BASE.set(
+            "ingredients.define.huge={kind='setting', needs={'load.workers'=3, 'bank.accounts'=1000000000}}");
+
+    assertThat(new IngredientDraw(file).names()).doesNotContain("huge");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "vacuum-the-archive, the-newest-rows-are-found",
+    "reindex, no-standby-feedback",
+    "vacuum, totals"
+  })
+  void aCombinationIsForbiddenAlsoWithWhatThePlanHasAndDoesNotName(String job, String other) {
+    PlanFile file =
+        PlanFile.of("plan", "store = {kind = 'postgresql', settings.hot_standby_feedback = 'off'}")
+            .set("ingredients={use=['archive'], draw=['%s']}".formatted(job));
+
+    assertThat(new IngredientDraw(file).names()).contains(job);
+    assertThat(
+            new IngredientDraw(file.set("ingredients.never=['%s + %s']".formatted(job, other)))
+                .names())
+        .doesNotContain(job);
   }
 
   @Test

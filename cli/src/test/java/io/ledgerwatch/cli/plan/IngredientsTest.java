@@ -35,8 +35,35 @@ class IngredientsTest {
   void twoIngredientsThatDoNotGoTogetherAreRefused() {
     String shape = "define.ours={kind='shape', never_with=['vacuum'], sql=['x']}";
 
-    assertThatThrownBy(() -> ours("use=['vacuum', 'ours'], " + shape))
+    assertThatThrownBy(() -> validate(ours("use=['vacuum', 'ours'], " + shape)))
         .hasMessageContaining("\"ours\" does not go with \"vacuum\"");
+  }
+
+  @Test
+  void whatComesAlongMustBeMarkedForATeamsOwnClusterToo() {
+    PlanFile file =
+        POSTGRESQL
+            .set("store.endpoints=['db:5432']")
+            .set("ingredients.use=['vacuum']")
+            .set(
+                "ingredients.define.x={kind='shape', sql=['x'], always=true, requires=['vacuum']}");
+
+    assertThatThrownBy(() -> validate(file.plan()))
+        .hasMessageContainingAll("\"x\" needs a throwaway cluster", "ingredients.never");
+    validate(file.set("ingredients.never=['x']").plan());
+  }
+
+  @Test
+  void theServersProgramIsLookedForFromThePlansFolder(@TempDir Path dir) throws IOException {
+    Path file = dir.resolve("plan.toml");
+    Files.writeString(file, "store = {kind = 'etcd', options.binary = 'bin/etcd'}");
+
+    assertThat(PlanFile.read(file).plan().store().options())
+        .containsEntry("binary", dir.resolve("bin/etcd").toString());
+  }
+
+  private static void validate(Plan plan) {
+    new IngredientChecks().validate(plan);
   }
 
   private static Plan ours(String keys) {
@@ -88,6 +115,9 @@ class IngredientsTest {
           'read-committed', 'read-then-write' | seed=1 | but it is read-committed
           'ten-accounts'    | bank.accounts=11 | needs bank.accounts = 10
           'balance-index'   | store.endpoints=['db:5432'] | needs a throwaway cluster
+          'row-security'    | checks=[{name='all', query='SELECT 1'}] | turns on row security
+          'last-keys'       | store.options.setup=bank.sql | is written for Ledgerwatch's own tables
+          'merge'           | ingredients.define.x={kind='shape', sql=['x'], always=true, requires=['merge'], never_with=['totals']} | does not go with "totals"
           'long-notes'      | seed=1 | requires entries too
           'merj'            | seed=1 | did you mean "merge"
           'merge'           | ingredients.never=['merge + vacum'] | did you mean "vacuum"
@@ -95,7 +125,8 @@ class IngredientsTest {
           'merge'           | ingredients.define.x={kind='setting', needs={'hooks.on_violation'='x'}} | expected a key of bank
           """)
   void whatIsUnsafeOrUnknownIsRefused(String use, String setting, String cause) {
-    assertThatThrownBy(POSTGRESQL.set("ingredients.use=[" + use + "]").set(setting)::plan)
+    assertThatThrownBy(
+            () -> validate(POSTGRESQL.set("ingredients.use=[" + use + "]").set(setting).plan()))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining(cause);
   }

@@ -79,7 +79,8 @@ public final class Throwaway implements ConfigurableCluster {
             options,
             database,
             settings.settings(),
-            !settings.ingredients().isEmpty());
+            // With a setup they are only statements, and its login may have no further right.
+            !settings.ingredients().isEmpty() && database.columns().setup().isEmpty());
     keys = site.keys();
     formation =
         options.replication() == ReplicationMode.GALERA
