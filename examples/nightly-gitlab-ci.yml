@@ -36,7 +36,7 @@ campaign:
     when: always
     expire_in: 1 day
     paths: [part-*/]
-    exclude: [part-*/*/data/**/*]
+    exclude: [part-*/*/data/**/*, part-*/*/state/disks/**/*, part-*/*/state/backups/**/*]
 
 verdict:
   stage: verdict

@@ -90,6 +90,7 @@ class TrendCommandTest {
         new Charter(
             Seeds.of("1..1", "1/1"),
             identity,
+            "release 0.6.0",
             "etcd",
             "seed = 1",
             List.of(),

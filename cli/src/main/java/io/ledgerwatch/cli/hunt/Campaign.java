@@ -59,7 +59,6 @@ public final class Campaign {
   private static final Duration BETWEEN_LINES = Duration.ofSeconds(30);
 
   private final Plan base;
-  private final Charter charter;
   private final FaultDraw draw;
   private final IngredientDraw ingredients;
   private final Settings settings;
@@ -68,6 +67,7 @@ public final class Campaign {
   private final List<String> lacks = new ArrayList<>();
   private final CampaignChanges since;
   private final Set<RunProcess> running = new LinkedHashSet<>();
+  private Charter charter;
   private CampaignClock clock;
   private volatile boolean ended;
 
@@ -109,8 +109,9 @@ public final class Campaign {
   }
 
   /** Takes over the results that the folder has from an earlier start of this same campaign. */
-  void resume(CampaignFolder out) throws IOException {
-    results.addAll(Resumption.results(out, charter, base));
+  void resume(Resumption.Taken taken) {
+    results.addAll(taken.results());
+    charter = charter.by(taken.release());
     failed = results.stream().anyMatch(result -> result.verdict() == Verdict.FAIL);
     results.forEach(result -> electorate.learn(result.elections(), List.of(), List.of()));
     results.forEach(ingredients::learn);
@@ -300,10 +301,15 @@ public final class Campaign {
     record(result, report.filter(this::leavesClusterUnwell).isPresent(), out);
   }
 
-  /** A throwaway cluster is new for each run, so only one that is unwell from its start counts. */
-  private boolean leavesClusterUnwell(Report report) {
+  /**
+   * A throwaway cluster is new for each run. So one counts only if it is unwell from its start, and
+   * no seed has shown that the plan can run, since the cause may be what this seed has drawn.
+   */
+  private synchronized boolean leavesClusterUnwell(Report report) {
     return report.reasons().stream().anyMatch(reason -> reason.code() == ReasonCode.NOT_READY)
-        && (!base.store().endpoints().isEmpty() || report.faults().isEmpty());
+        && (!base.store().endpoints().isEmpty()
+            || (report.faults().isEmpty()
+                && results.stream().allMatch(one -> one.verdict() == Verdict.INCONCLUSIVE)));
   }
 
   private synchronized void record(RunResult result, boolean unwell, CampaignFolder out)

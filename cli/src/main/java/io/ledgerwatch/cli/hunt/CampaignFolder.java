@@ -142,6 +142,7 @@ public record CampaignFolder(HeldFolder held) {
         since,
         charter.leftOut(),
         charter.ingredients(),
+        Symptom.causesIn(charter),
         all,
         kept,
         reports,

@@ -2,14 +2,15 @@ package io.ledgerwatch.cli.hunt;
 
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.launch.SavedRun;
+import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.report.view.CampaignChanges;
 import io.ledgerwatch.report.view.CampaignPage;
 import io.ledgerwatch.report.view.CampaignProgress;
 import io.ledgerwatch.report.view.RunResult;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,6 +33,11 @@ public final class CampaignParts {
   private final Map<Path, Charter> charters = new LinkedHashMap<>();
   private final Charter first;
 
+  /** Parts that began, and whose charter was never written or is lost. */
+  private final List<Path> nameless = new ArrayList<>();
+
+  private List<Run<?>> merged = List.of();
+
   /** One campaign again, with a sentence for each thing that it lacks. */
   public record Whole<T>(Charter charter, List<T> lines, List<String> lacks) {}
 
@@ -42,6 +48,9 @@ public final class CampaignParts {
     for (Path dir : dirs) {
       if (Files.exists(dir.resolve(Charter.FILE))) {
         charters.put(dir, Charter.read(dir));
+      } else if (Stream.of(OutFolder.LOCK, CampaignFolder.RESULTS)
+          .anyMatch(name -> Files.exists(dir.resolve(name)))) {
+        nameless.add(dir);
       } else if (Files.exists(dir)
           && !(Files.isDirectory(dir) && PathUtils.isEmptyDirectory(dir))) {
         throw new UsageException(dir + " is no part of a campaign: it has no " + Charter.FILE);
@@ -51,6 +60,11 @@ public final class CampaignParts {
     first = model.getValue();
     charters.forEach(
         (dir, charter) -> {
+          if (!charter.release().equals(first.release())) {
+            throw new UsageException(
+                "%s is of %s, and %s of %s; collect refuses parts of two releases"
+                    .formatted(model.getKey(), first.release(), dir, charter.release()));
+          }
           boolean samePlan = charter.identity().equals(first.identity());
           if (!samePlan || !charter.seeds().inParts(first.seeds().parts()).equals(first.seeds())) {
             throw new UsageException(
@@ -58,9 +72,7 @@ public final class CampaignParts {
                     .formatted(
                         model.getKey(),
                         dir,
-                        samePlan
-                            ? "--seeds or numbers of parts"
-                            : "plans, --also or releases of Ledgerwatch"));
+                        samePlan ? "--seeds or numbers of parts" : "plans or --also"));
           }
         });
   }
@@ -79,15 +91,24 @@ public final class CampaignParts {
             .anyMatch(run -> run.result.verdict() == Verdict.FAIL);
   }
 
-  /** Puts their lines and their kept runs in one folder. */
+  /** Puts their lines in one folder. */
   public <T> Whole<T> merge(CampaignFolder out, Class<T> type, Function<T, RunResult> judge)
       throws IOException {
     Map<Long, Run<T>> bySeed = read(type, judge);
     for (Run<T> run : bySeed.values()) {
       var unused = out.add(run.line);
+    }
+    merged = List.copyOf(bySeed.values());
+    return whole(bySeed);
+  }
+
+  /** Copies the kept runs of those lines, the worst first, in case the disk has no room for all. */
+  public void copyRuns(CampaignFolder out) throws IOException {
+    List<Run<?>> runs = new ArrayList<>(merged);
+    runs.sort(Comparator.comparing(run -> run.result, RunResult.BY_GRAVITY.reversed()));
+    for (Run<?> run : runs) {
       copy(run.dir, run.result.name(), out.dir());
     }
-    return whole(bySeed);
   }
 
   /**
@@ -128,17 +149,33 @@ public final class CampaignParts {
         unlisted.failures().stream().map(type::cast).forEach(lines::add);
       }
       for (T line : lines) {
-        RunResult result = judge.apply(line);
-        if (!seeds.has(result.seed()) || !result.name().equals("seed-" + result.seed())) {
-          throw new UsageException(file + ": " + result.name() + " is no run of this part");
-        }
-        bySeed.merge(
-            result.seed(),
-            new Run<>(part.getKey(), line, result),
-            BinaryOperator.maxBy(Comparator.comparing(Run::result, RunResult.BY_GRAVITY)));
+        add(bySeed, new Run<>(part.getKey(), line, judge.apply(line)), seeds);
       }
     }
+    // Nothing says that they are of this campaign, so they can only speak against it.
+    Seeds all = first.seeds().inParts(parts().toList());
+    for (Path dir : havePlan() ? nameless : List.<Path>of()) {
+      List<RunResult> listed = Results.soFar(dir.resolve(CampaignFolder.RESULTS), RunResult.class);
+      Stream.concat(listed.stream(), UnlistedRuns.in(dir, all, listed).failures().stream())
+          .filter(result -> result.exitStatus() != 0)
+          .forEach(result -> add(bySeed, new Run<>(dir, type.cast(result), result), all));
+    }
     return bySeed;
+  }
+
+  private static <T> void add(Map<Long, Run<T>> bySeed, Run<T> run, Seeds seeds) {
+    RunResult result = run.result;
+    if (!seeds.has(result.seed()) || !result.name().equals("seed-" + result.seed())) {
+      throw new UsageException(
+          run.dir.resolve(CampaignFolder.RESULTS)
+              + ": "
+              + result.name()
+              + " is no run of this part");
+    }
+    bySeed.merge(
+        result.seed(),
+        run,
+        BinaryOperator.maxBy(Comparator.comparing(Run::result, RunResult.BY_GRAVITY)));
   }
 
   private <T> Whole<T> whole(Map<Long, Run<T>> bySeed) {
@@ -197,21 +234,27 @@ public final class CampaignParts {
     return lacks;
   }
 
-  /** What the page links to, and what `shrink` reads. The nodes' data stays where it is. */
+  /**
+   * What the page links to, and what `shrink` reads. The nodes' data stays where it is, also in the
+   * images and backups of a run that was killed.
+   */
   private static void copy(Path from, String run, Path to) throws IOException {
     if (Files.isDirectory(from.resolve(run))) {
-      File data = from.resolve(run).resolve("data").toFile();
+      RunFolder folder = new RunFolder(from.resolve(run));
+      Set<Path> bulk = Set.of(folder.data(), folder.disks(), folder.backups(), folder.reserve());
       FileUtils.copyDirectory(
-          from.resolve(run).toFile(),
+          folder.root().toFile(),
           to.resolve(run).toFile(),
           file ->
-              !file.equals(data)
+              !bulk.contains(file.toPath())
                   && !FileUtils.isSymlink(file)
                   && (file.isFile() || file.isDirectory()));
       new SavedRun(from.resolve(run)).completeIn(to.resolve(run));
     }
-    if (Files.exists(from.resolve(run + ".log"))) {
-      Files.copy(from.resolve(run + ".log"), to.resolve(run + ".log"));
+    for (String beside : List.of(run + ".log", run + ".toml")) {
+      if (Files.isRegularFile(from.resolve(beside), LinkOption.NOFOLLOW_LINKS)) {
+        Files.copy(from.resolve(beside), to.resolve(beside));
+      }
     }
   }
 }

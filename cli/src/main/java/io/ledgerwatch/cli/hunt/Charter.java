@@ -16,6 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
  * A campaign's {@code campaign.json}: all but its results that its page is made from.
  *
  * @param identity the same for the parts of one campaign
+ * @param release of Ledgerwatch, in words
  * @param plan before faults were drawn; empty for a test of Ledgerwatch itself
  * @param leftOut what could not be drawn, each with the reason
  * @param ingredients those that a run can have
@@ -24,6 +25,7 @@ import tools.jackson.databind.node.ObjectNode;
 public record Charter(
     Seeds seeds,
     String identity,
+    String release,
     String store,
     String plan,
     List<String> leftOut,
@@ -31,6 +33,9 @@ public record Charter(
     boolean elects,
     Stage stage) {
   static final String FILE = "campaign.json";
+
+  private static final String THIS_RELEASE =
+      "release " + Charter.class.getPackage().getImplementationVersion();
 
   /** How far it has got. */
   public enum Stage {
@@ -43,13 +48,22 @@ public record Charter(
   /** That of a campaign with no plan. */
   public static Charter ofTrials(Seeds seeds) {
     return new Charter(
-        seeds, "", "Ledgerwatch itself", "", List.of(), List.of(), false, Stage.UNFINISHED);
+        seeds,
+        "",
+        THIS_RELEASE,
+        "Ledgerwatch itself",
+        "",
+        List.of(),
+        List.of(),
+        false,
+        Stage.UNFINISHED);
   }
 
   static Charter of(Seeds seeds, Plan plan, Set<String> also, List<String> ingredients) {
     return new Charter(
         seeds,
         identity(plan, also),
+        THIS_RELEASE,
         plan.store().kind(),
         Plan.toToml(Masking.ofProcess().tree(plan.toTree())),
         List.of(),
@@ -59,7 +73,23 @@ public record Charter(
   }
 
   static Charter read(Path dir) {
-    return Results.read(dir.resolve(FILE), Charter.class).get(0);
+    Path file = dir.resolve(FILE);
+    Charter charter = Results.read(file, Charter.class).get(0);
+    if (!charter.release.isEmpty()) {
+      return charter;
+    }
+    // Earlier ones did not name themselves.
+    boolean hadIngredients = Results.read(file, ObjectNode.class).get(0).has("ingredients");
+    return charter.by(hadIngredients ? "the first build of 0.6.0" : "release 0.5.0 or earlier");
+  }
+
+  /** Whether the release of the other was the last to write this one. */
+  boolean isLastOf(Charter other) {
+    return release.endsWith(other.release);
+  }
+
+  Charter by(String releases) {
+    return new Charter(seeds, identity, releases, store, plan, leftOut, ingredients, elects, stage);
   }
 
   public Charter at(Stage now) {
@@ -67,7 +97,7 @@ public record Charter(
   }
 
   Charter with(Seeds held, List<String> notDrawn, boolean mustElect, Stage now) {
-    return new Charter(held, identity, store, plan, notDrawn, ingredients, mustElect, now);
+    return new Charter(held, identity, release, store, plan, notDrawn, ingredients, mustElect, now);
   }
 
   /**
@@ -80,6 +110,12 @@ public record Charter(
     tree.withObjectProperty("store")
         .remove(
             plan.store().kind().equals(Plan.Store.DEFAULT_KIND) ? List.of("shards") : List.of());
+    if (tree.get("store") instanceof ObjectNode store) {
+      plan.store().upgradeTo().ifPresent(path -> store.put("upgrade_to", ""));
+      if (store.get("host") instanceof ObjectNode host) {
+        host.remove(List.of("data", "port"));
+      }
+    }
     for (JsonNode system :
         Stream.concat(Stream.of(tree.get("store")), tree.path("followers").valueStream())
             .toList()) {
@@ -87,6 +123,7 @@ public record Charter(
           .remove(List.of("endpoints", "write_endpoint", "prefix", "jars", "commands"));
       if (system.get("options") instanceof ObjectNode options) {
         options.removeIf(value -> value.asString().startsWith("/"));
+        options.remove("balanced_readers");
       }
     }
     String text =

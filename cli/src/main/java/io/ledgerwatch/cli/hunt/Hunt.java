@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -63,32 +64,45 @@ public final class Hunt {
   }
 
   /** Runs the campaign, and gives its exit status. */
+  @SuppressWarnings("try") // The lock is only held.
   public int run(Seeds seeds, Jobs jobs, OutFolder out, boolean keep)
       throws IOException, InterruptedException, ExecutionException {
     PlanFile file = plan.file();
     Plan base = file.plan();
     Preflight.check(base);
-    Campaign campaign =
-        new Campaign(
-            file,
-            seeds,
-            also,
-            new Campaign.Settings(
-                jobs.headroom(base),
-                Optional.ofNullable(time).map(text -> Units.time("--time", text)),
-                untilFailure,
-                keep,
-                Optional.ofNullable(earlier)));
-    CampaignFolder folder =
-        new CampaignFolder(HeldFolder.of(resume ? out.toResume() : out.create()));
-    try (FileChannel lock = FileChannel.open(folder.dir().resolve(OutFolder.LOCK), CREATE, WRITE)) {
-      if (lock.tryLock() == null) {
-        throw new UsageException("a campaign is under way in " + folder.held().name());
+    Campaign.Settings settings =
+        new Campaign.Settings(
+            jobs.headroom(base),
+            Optional.ofNullable(time).map(text -> Units.time("--time", text)),
+            untilFailure,
+            keep,
+            Optional.ofNullable(earlier));
+    Optional<Path> begun = resume ? out.begun() : Optional.empty();
+    if (begun.isEmpty()) {
+      // A campaign that is refused leaves no folder.
+      Campaign campaign = new Campaign(file, seeds, also, settings);
+      CampaignFolder folder = new CampaignFolder(HeldFolder.of(out.create()));
+      try (FileChannel ignored = lock(folder)) {
+        return campaign.run(folder);
       }
-      if (resume) {
-        campaign.resume(folder);
-      }
+    }
+    CampaignFolder folder = new CampaignFolder(HeldFolder.of(begun.get()));
+    try (FileChannel ignored = lock(folder)) {
+      // This comes first, since a campaign asks the store, which the old faults may keep down.
+      Resumption.Taken taken =
+          Resumption.take(folder, Charter.of(seeds, base, also, List.of()), base);
+      Campaign campaign = new Campaign(file, seeds, also, settings);
+      campaign.resume(taken);
       return campaign.run(folder);
     }
+  }
+
+  private static FileChannel lock(CampaignFolder folder) throws IOException {
+    FileChannel lock = FileChannel.open(folder.dir().resolve(OutFolder.LOCK), CREATE, WRITE);
+    if (lock.tryLock() == null) {
+      lock.close();
+      throw new UsageException("a campaign is under way in " + folder.held().name());
+    }
+    return lock;
   }
 }

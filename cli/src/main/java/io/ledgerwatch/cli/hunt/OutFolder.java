@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -26,14 +27,13 @@ public final class OutFolder {
     return create(given == null ? RunCommand.newFolder() : given);
   }
 
-  /** The same, unless a campaign has been begun in it. */
-  Path toResume() {
+  /** The folder to resume, if a campaign has been begun in it. */
+  Optional<Path> begun() {
     if (given == null) {
       throw new UsageException("--resume needs --out, with the campaign's folder");
     }
-    return Files.exists(given.resolve(LOCK)) || CampaignParts.anyIn(List.of(given))
-        ? given
-        : create();
+    return Optional.of(given)
+        .filter(dir -> Files.exists(dir.resolve(LOCK)) || CampaignParts.anyIn(List.of(dir)));
   }
 
   public static Path create(Path dir) {

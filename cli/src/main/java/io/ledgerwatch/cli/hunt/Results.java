@@ -27,6 +27,7 @@ public final class Results {
   private static final JsonMapper STORED =
       ReportJson.MIGRATION
           .add(Charter.class, "ingredients", List.of())
+          .add(Charter.class, "release", "")
           .on(ReportJson.MAPPER.rebuild());
 
   private Results() {}

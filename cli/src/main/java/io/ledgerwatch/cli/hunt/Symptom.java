@@ -3,9 +3,11 @@ package io.ledgerwatch.cli.hunt;
 import io.ledgerwatch.api.Ingredient.Kind;
 import io.ledgerwatch.cli.plan.IngredientDefinition;
 import io.ledgerwatch.cli.plan.Ingredients;
+import io.ledgerwatch.report.view.RunResult;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -29,6 +31,15 @@ record Symptom(
             ? tablesOf(known, finding.substring(STATEMENT.length()))
             : Set.of(),
         spelling);
+  }
+
+  /** Whether an ingredient of a campaign can bear on a run's failure. */
+  static BiPredicate<String, RunResult> causesIn(Charter charter) {
+    Map<String, IngredientDefinition> known = Ingredients.knownTo(charter.store(), charter.plan());
+    return (name, run) ->
+        !known.containsKey(name)
+            || of(known, String.valueOf(run.failure()), run.spelling())
+                .mayComeFrom(known.get(name));
   }
 
   /** The further tables that an ingredient is, or is made for. */

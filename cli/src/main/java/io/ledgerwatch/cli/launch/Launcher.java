@@ -19,6 +19,7 @@ import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.process.ClassArchive;
 import io.ledgerwatch.cli.process.Supervisor;
 import io.ledgerwatch.cli.store.RunStore;
+import io.ledgerwatch.cli.store.StoreCrashes;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.facts.FaultRecords;
@@ -138,6 +139,7 @@ public final class Launcher {
     } catch (UsageException refusal) {
       if (!deployment.rejoined()
           && ownsFolder.getAsBoolean()
+          && !new SavedRun(deployment.folder().root()).hasAFinding()
           && Files.notExists(deployment.folder().ended())) {
         FolderClaim.giveBack(deployment.folder());
       }
@@ -150,6 +152,10 @@ public final class Launcher {
     } catch (Throwable failure) {
       LOG.error("The launcher failed", failure);
       objections.add(new Reason(ReasonCode.INTERNAL_ERROR, "The launcher failed: " + failure));
+    }
+    if (watch == null && interrupt.happened() && !objections.contains(Interrupt.REASON)) {
+      // A terminal's signal also ends the programs that a start waits for, which then fails.
+      objections.add(0, Interrupt.REASON);
     }
     Report report = conclude(deployment, objections, interrupt);
     if (plan.fleet() != null
@@ -311,7 +317,17 @@ public final class Launcher {
     reporter().coverage(Coverages.by(deployment));
     RunStore store = deployment.store();
     reporter().labels(at -> store.adapter().label(store.settings(), at));
-    if (interrupt.happened() || !enter(deployment, interrupt)) {
+    boolean entered;
+    try {
+      entered = !interrupt.happened() && enter(deployment, interrupt);
+    } catch (UsageException | StoreException failure) {
+      List<Reason> crashes = new StoreCrashes(deployment.supervisor()).behind(failure);
+      if (crashes.isEmpty()) {
+        throw failure;
+      }
+      return crashes;
+    }
+    if (!entered) {
       String text = "Too few of the other hosts have answered, or none that can begin the run.";
       return List.of(
           interrupt.happened() ? Interrupt.REASON : new Reason(ReasonCode.NO_LEADER, text));

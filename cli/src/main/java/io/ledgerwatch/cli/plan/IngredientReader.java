@@ -97,7 +97,7 @@ final class IngredientReader {
     return all;
   }
 
-  private static Map<String, IngredientDefinition> all(PlanTable table) {
+  static Map<String, IngredientDefinition> all(PlanTable table) {
     Map<String, IngredientDefinition> all = new HashMap<>();
     Map<String, String> phrases = table.table(PHRASES).asTexts();
     for (String name : table.keys()) {

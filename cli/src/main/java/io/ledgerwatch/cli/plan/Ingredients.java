@@ -39,6 +39,17 @@ public record Ingredients(
     return known;
   }
 
+  /**
+   * The same for a plan that a campaign has stored. Its secrets are masked, so it may not be valid.
+   */
+  public static Map<String, IngredientDefinition> knownTo(String storeKind, String plan) {
+    Map<String, IngredientDefinition> known = new TreeMap<>(IngredientReader.bundled(storeKind));
+    known.putAll(
+        IngredientReader.all(
+            PlanFile.of("the plan", plan).root().table("ingredients").table("define")));
+    return known;
+  }
+
   /** All that an ingredient requires, directly or not. */
   public static List<String> required(Map<String, IngredientDefinition> known, String name) {
     List<String> all = new ArrayList<>(List.of(name));

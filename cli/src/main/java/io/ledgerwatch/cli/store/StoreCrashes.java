@@ -1,10 +1,13 @@
 package io.ledgerwatch.cli.store;
 
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.process.NodeProcess;
+import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.cli.process.Supervisor;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +17,8 @@ import java.util.stream.Collectors;
 
 /** Notices members of a throwaway cluster that die though nothing killed them. */
 public final class StoreCrashes {
+  /** A server that crashes drops its connections first, and then writes its stack trace. */
+  private static final Duration TO_DIE = Duration.ofSeconds(5);
 
   private final Supervisor supervisor;
   private final Set<Long> told = new HashSet<>();
@@ -35,6 +40,23 @@ public final class StoreCrashes {
       }
     }
     return reasons;
+  }
+
+  /**
+   * The crashes that explain why a step before the load failed, which would else look like a
+   * mistake in the plan.
+   */
+  public List<Reason> behind(RuntimeException failure) {
+    List<Reason> crashes = new ArrayList<>();
+    Throwable cause = failure instanceof StoreException ? failure : failure.getCause();
+    boolean mayBeDying =
+        cause instanceof StoreException store
+            && store.kind() == StoreException.Kind.UNAVAILABLE
+            && supervisor.nodes().stream().anyMatch(each -> each.node().role() == Node.Role.MEMBER);
+    Shell.await(
+        () -> crashes.addAll(news()), System.nanoTime() + (mayBeDying ? TO_DIE.toNanos() : 0));
+    String step = "\n  This step before the load met it: " + failure.getMessage();
+    return crashes.stream().map(one -> new Reason(one.code(), one.text() + step)).toList();
   }
 
   /** At the end: the nodes that refused damaged files, and that it was not safe to empty. */

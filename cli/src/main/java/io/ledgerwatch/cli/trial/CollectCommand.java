@@ -62,19 +62,25 @@ public final class CollectCommand implements Callable<Integer> {
     CampaignFolder folder = new CampaignFolder(OutFolder.create(out));
     if (parts.havePlan()) {
       CampaignParts.Whole<RunResult> whole = parts.merge(folder, RunResult.class, run -> run);
-      return show(folder, whole, whole.lines());
+      return show(parts, folder, whole, whole.lines());
     }
     CampaignParts.Whole<Score> whole =
         parts.merge(folder, Score.class, score -> score.result(Verdict.INCONCLUSIVE));
     CampaignSummary summary = new CampaignSummary(whole.lines());
     summary.lines().forEach(System.out::println);
-    int status = show(folder, whole, summary.results());
+    int status = show(parts, folder, whole, summary.results());
     return summary.holds() || !whole.lacks().isEmpty() ? status : 1;
   }
 
   private static int show(
-      CampaignFolder folder, CampaignParts.Whole<?> whole, List<RunResult> results)
+      CampaignParts parts,
+      CampaignFolder folder,
+      CampaignParts.Whole<?> whole,
+      List<RunResult> results)
       throws IOException {
+    // The verdict is written first, as the copies may fail, and again with links to those.
+    folder.show(whole.charter(), results, whole.lacks());
+    parts.copyRuns(folder);
     CampaignPage page = folder.show(whole.charter(), results, whole.lacks());
     folder.tell(page);
     return page.exitStatus();

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.trial.CollectCommand;
 import io.ledgerwatch.report.Objectives;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.ReportJson;
 import io.ledgerwatch.report.Reporter;
+import io.ledgerwatch.report.view.CampaignChanges;
 import io.ledgerwatch.report.view.RunResult;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +21,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -214,6 +217,7 @@ class CampaignPartsTest {
                     new CollectCommand(), red.toString(), "--out=" + dir.resolve(deep))
                 .call())
         .isOne();
+    assertThat(dir.resolve(deep).resolve("junit.xml")).content().contains("failures=\"1\"");
   }
 
   @Test
@@ -221,6 +225,74 @@ class CampaignPartsTest {
     PlanFile larger = PLAN.set("harness.worker_nodes=7");
     Path second = part(larger, "2/2", Charter.Stage.FINISHED, "pass", "fail");
     assertThat(collect(part("1/2", "pass", "pass"), second)).isOne();
+  }
+
+  @Test
+  void aPartThatDiedAsItBeganIsMissingAndHidesNoViolation() throws IOException {
+    Path stillborn = Files.createDirectory(dir.resolve("stillborn"));
+    Files.createFile(stillborn.resolve("campaign.lock"));
+    assertThat(collect(part("1/2", "pass", "pass"), stillborn)).isEqualTo(3);
+    assertThat(collect(part("1/2", "fail", "pass"), stillborn)).isOne();
+
+    Path red = part("2/2", "pass", "fail");
+    Files.delete(red.resolve("campaign.json"));
+    assertThat(collect(part("1/2", "pass", "pass"), red)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"store.upgrade_to, /a/etcd, /b/etcd", "store.options.balanced_readers, a:1, b:1"})
+  void partsMayDifferInAPathOrAnAddress(String key, String one, String other) throws IOException {
+    PlanFile plan = PlanFile.of("plan", "store.kind = 'etcd'");
+    assertThat(
+            collect(
+                part(plan.set(key + "=" + one), "1/2", Charter.Stage.FINISHED, "pass", "fail"),
+                part(plan.set(key + "=" + other), "2/2", Charter.Stage.FINISHED, "pass", "pass")))
+        .isOne();
+  }
+
+  @Test
+  void partsOfTwoReleasesAreRefused() throws IOException {
+    Path old = part("1/2", "pass", "pass");
+    Path file = old.resolve("campaign.json");
+    ObjectNode charter = (ObjectNode) ReportJson.MAPPER.readTree(file);
+    Files.writeString(file, charter.without(List.of("release", "ingredients")).toString());
+
+    assertThat(collect(old)).isEqualTo(3);
+    assertThatThrownBy(() -> collect(old, part("2/2", "pass", "pass")))
+        .hasMessageContainingAll("0.5.0", "two releases");
+  }
+
+  @Test
+  void aRunsPlanIsCopiedAndItsDiskImagesAreNot() throws IOException {
+    Path red = part(PLAN, "1/1", Charter.Stage.STOPPED, "fail");
+    Files.createFile(Files.createDirectories(red.resolve("seed-11/state/disks")).resolve("a.img"));
+    Files.createFile(red.resolve("seed-11.toml"));
+
+    assertThat(collect(red)).isOne();
+    assertThat(out.resolve("seed-11.toml")).exists();
+    assertThat(out.resolve("seed-11/state")).isEmptyDirectory();
+  }
+
+  @Test
+  void thePageBlamesNoIngredientOfAnotherTable() {
+    Plan plan = PlanFile.of("plan", "store.kind = 'postgresql'").plan();
+    List<String> names = List.of("balance-index", "deposit-after-insert");
+    List<RunResult> runs = new ArrayList<>();
+    for (int seed : List.of(1, 2)) {
+      String failure = "wrong-statement-each-deposit-has-its-wallet";
+      ObjectNode line =
+          ReportJson.MAPPER.valueToTree(
+              RunResult.bare("seed-" + seed, Verdict.FAIL, seed, failure, "", 0));
+      names.forEach(name -> line.withObjectProperty("ingredients").put(name, 1));
+      runs.add(ReportJson.MAPPER.treeToValue(line, RunResult.class));
+    }
+    Charter charter = Charter.of(Seeds.of("1..2", "1/1"), plan, Set.of(), names);
+
+    assertThat(
+            new CampaignFolder(dir)
+                .page(charter, runs, CampaignChanges.NONE, List.of(), null)
+                .byIngredient(runs))
+        .containsOnlyKeys("deposit-after-insert");
   }
 
   private String trendOf(Path night) {

@@ -158,7 +158,8 @@ class IngredientDrawTest {
               assertThat(plan.needs().legs()).isEqualTo(own.needs().legs());
               assertThat(plan.store().settings().ingredients())
                   .extracting(Ingredient::name)
-                  .isSubsetOf(own.store().settings().ingredients().stream().map(Ingredient::name).toList());
+                  .isSubsetOf(
+                      own.store().settings().ingredients().stream().map(Ingredient::name).toList());
             });
     assertThat(new IngredientDraw(file.set("ingredients.draw=['serializable']")).names())
         .containsExactly("serializable");

@@ -60,7 +60,7 @@ class SavedFindingsTest {
 
   @Test
   void aResumedCampaignKeepsTheRunAndWritesItsEvidence() throws IOException {
-    assertThat(Resumption.results(new CampaignFolder(night), CHARTER, PLAN))
+    assertThat(Resumption.take(new CampaignFolder(night), CHARTER, PLAN).results())
         .extracting(RunResult::verdict)
         .containsExactly(Verdict.FAIL);
     requireReported(run);

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leftOut the faults and ingredients that could not be drawn, each with the reason
  * @param ingredients those that a run could have
+ * @param mayCause whether an ingredient can bear on a run's failure
  * @param lacks why it cannot pass, whatever its runs say
  * @param kept the runs that still have their folders
  * @param reports by a run's name, those of the first run with each failure, where they are kept
@@ -33,6 +35,7 @@ public record CampaignPage(
     CampaignChanges since,
     List<String> leftOut,
     List<String> ingredients,
+    BiPredicate<String, RunResult> mayCause,
     List<String> lacks,
     Set<String> kept,
     Map<String, Report> reports,
@@ -48,6 +51,7 @@ public record CampaignPage(
         CampaignChanges.NONE,
         List.of(),
         ingredients,
+        (name, run) -> true,
         lacks,
         Set.of(),
         Map.of(),
@@ -145,6 +149,7 @@ public record CampaignPage(
     while (!left.isEmpty()) {
       String best =
           ingredients.stream()
+              .filter(name -> mayCause.test(name, left.get(0)))
               .filter(name -> left.stream().filter(run -> run.ran(name)).count() > 1)
               .max(
                   Comparator.comparingDouble(

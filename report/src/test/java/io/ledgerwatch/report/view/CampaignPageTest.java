@@ -78,6 +78,7 @@ class CampaignPageTest {
             ReportJson.MAPPER.readTree("{\"seed\": 2, \"load\": {\"rate\": 200, \"workers\": 4}}")),
         List.of(),
         List.of(),
+        (name, result) -> true,
         List.of(),
         Set.of("seed-1"),
         Map.of("seed-1", failed),
