@@ -10,7 +10,9 @@ import io.ledgerwatch.mvstore.Branch;
 import io.ledgerwatch.mvstore.TableClient;
 import io.ledgerwatch.refstore.commit.CommitClient;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -96,6 +98,27 @@ final class PresentSnapshots implements Snapshots {
         });
   }
 
+  /** Moves the keys that are before the end of a page into their places there, as absent rows. */
+  private static Rows withRowsFor(NavigableSet<Long> keys, Rows page) {
+    if (keys.isEmpty()) {
+      return page;
+    }
+    Rows all = new Rows(0, page.size() + keys.size());
+    for (int i = 0; i < page.size(); i++) {
+      while (!keys.isEmpty() && keys.first() < page.keys().get(i)) {
+        addAbsent(all, keys.pollFirst());
+      }
+      all.keys().add(page.keys().get(i));
+      all.values().add(page.values(), i);
+    }
+    return all;
+  }
+
+  private static void addAbsent(Rows rows, long key) {
+    rows.keys().add(key);
+    rows.values().addAbsent();
+  }
+
   private final class View implements Snapshot {
     private final String copy;
     private final long version;
@@ -123,8 +146,23 @@ final class PresentSnapshots implements Snapshots {
 
     @Override
     public CompletableFuture<Void> scan(KeyRange range, Consumer<Rows> pages) {
-      return lasting(
-          tables.scan(copy, version, range, page -> pages.accept(show(page, false)), branch));
+      // The stored rows lack those that the commit which is left out has deleted.
+      NavigableSet<Long> deleted = new TreeSet<>();
+      for (int i = 0; i < lacking.size(); i++) {
+        if (lacking.after().isAbsent(i) && range.contains(lacking.keys().get(i))) {
+          deleted.add(lacking.keys().get(i));
+        }
+      }
+      Consumer<Rows> shown = page -> pages.accept(show(withRowsFor(deleted, page), false));
+      return lasting(tables.scan(copy, version, range, shown, branch))
+          .thenRun(
+              () -> {
+                if (!deleted.isEmpty()) {
+                  Rows rest = new Rows(0, deleted.size());
+                  deleted.forEach(key -> addAbsent(rest, key));
+                  pages.accept(show(rest, false));
+                }
+              });
     }
 
     @Override

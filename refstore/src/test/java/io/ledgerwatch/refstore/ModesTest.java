@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Snapshots;
+import io.ledgerwatch.api.Transactions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,6 +130,51 @@ class ModesTest {
       assertThat(standby.isPrefix()).isTrue();
       assertThat(Bank.rows(standby)).isEqualTo(first);
     }
+  }
+
+  @Test
+  void aSnapshotThatLeavesOutADeleteStillHasItsRows() throws Exception {
+    // One is in the midst of a scan's rows, and the other after them all.
+    long[] deleted = {Bank.ACCOUNTS, Bank.SLOT + 9};
+    long[] later = {Bank.SLOT + 3, Bank.SLOT + 4};
+    try (Bank bank = new Bank(dir, Map.of("old_reads", "false"))) {
+      bank.open(100);
+      Snapshots snapshots = bank.store.snapshots().orElseThrow();
+      Bank.until(
+          () -> {
+            write(bank, later, false);
+            write(bank, deleted, true);
+            CompletableFuture<Snapshots.Snapshot> opening = snapshots.open("primary");
+            write(bank, deleted, false);
+            write(bank, later, true);
+            List<Long> scanned = new ArrayList<>();
+            opening
+                .join()
+                .scan(
+                    KeyRange.ALL,
+                    page -> LongStream.of(page.keys().toArray()).forEach(scanned::add))
+                .join();
+            boolean there = !opening.join().read(deleted).join().values().isAbsent(0);
+            assertThat(scanned).isSorted();
+            assertThat(LongStream.of(deleted)).allMatch(key -> scanned.contains(key) == there);
+            return there && scanned.contains(later[0]);
+          });
+    }
+  }
+
+  /** Inserts or deletes some rows in one commit. */
+  private static void write(Bank bank, long[] keys, boolean present) {
+    LatestRows read = bank.store.readLatest(keys).join();
+    Transactions batch = new Transactions(keys.length);
+    for (int i = 0; i < keys.length; i++) {
+      if (present) {
+        batch.write(keys[i], read, i, new byte[] {'1'}, 1);
+      } else {
+        batch.delete(keys[i], read, i);
+      }
+    }
+    batch.end();
+    bank.store.commit(batch).join();
   }
 
   private static long sequence(String receipt) {
