@@ -6,14 +6,14 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.Transfer;
-import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.exhibit.DisputeExhibit;
 import io.ledgerwatch.audit.judge.Filing;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -23,18 +23,15 @@ import java.util.stream.Stream;
  * @param ends how many intents each stream has
  * @param unheard the settlements for which a reply may exist, and was never handed in
  */
-public record Proof(long position, Map<Long, Long> ends, List<Transfer> unheard)
+public record Proof(long position, Map<Long, Long> ends, Settlements unheard)
     implements Part<Proof> {
-  public static final Proof NONE = new Proof(0, Map.of(), List.of());
+  public static final Proof NONE = new Proof(0, Map.of(), Settlements.NONE);
 
   @Override
   public Proof merge(Proof other) {
     Map<Long, Long> both = new TreeMap<>(ends);
     other.ends.forEach((stream, end) -> both.merge(stream, end, Math::max));
-    return new Proof(
-        Math.max(position, other.position),
-        both,
-        Stream.concat(unheard.stream(), other.unheard.stream()).distinct().toList());
+    return new Proof(Math.max(position, other.position), both, unheard.merge(other.unheard));
   }
 
   /** Whether a reply tells of a commit that streams of these lengths cannot hold. */
@@ -45,11 +42,10 @@ public record Proof(long position, Map<Long, Long> ends, List<Transfer> unheard)
 
   /** What some replies have against it. */
   Stream<Facts> contradictions(List<Transfer> replies, Instant now) {
-    Map<TransferId, Transfer> settlements = new HashMap<>();
-    unheard.forEach(settled -> settlements.put(TransferId.of(settled), settled));
+    Function<Transfer, Optional<Transfer>> settlements = unheard.finder();
     List<Filing> disputes =
         replies.stream()
-            .map(told -> new Dispute(told, settlements.getOrDefault(TransferId.of(told), told)))
+            .map(told -> new Dispute(told, settlements.apply(told).orElse(told)))
             .filter(dispute -> dispute.told().outcome() != dispute.settled().outcome())
             .map(dispute -> filing(dispute, now))
             .toList();

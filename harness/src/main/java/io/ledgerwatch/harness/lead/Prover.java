@@ -11,6 +11,7 @@ import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Owed;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Proof;
+import io.ledgerwatch.harness.facts.Settlements;
 import io.ledgerwatch.harness.log.IntentLogKeeper.LogStatus;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayList;
@@ -111,14 +112,15 @@ final class Prover {
     }
     List<Reason> gaps = gaps(status.counts(), progress.join().transfers());
     gaps.forEach(keeper::ruleOutPass);
-    List<Transfer> unheard =
-        status.unheard().stream().flatMap(one -> one.transfers().stream()).toList();
-    Facts proof = Facts.of(new Proof(progress.position(), status.ends(), unheard));
+    // This runs in every tick, and only a witness that turns up later needs the settlements.
+    Facts proof = Facts.of(new Proof(progress.position(), status.ends(), Settlements.NONE));
     owed = Owed.undone(keeper.judge().setting(), keeper.all().learn(proof).facts());
     if (gaps.isEmpty() && !(owed.isEmpty() && auditors.isOver(last))) {
       return Optional.empty();
     }
-    keeper.learn(proof);
+    List<Transfer> unheard =
+        status.unheard().stream().flatMap(one -> one.transfers().stream()).toList();
+    keeper.learn(Facts.of(new Proof(progress.position(), status.ends(), Settlements.of(unheard))));
     return Optional.of(Ending.of(List.of(), gaps, true));
   }
 

@@ -65,7 +65,11 @@ class VerdictsTest {
               Tally.ZERO,
               new Join.State(Map.of(), Map.of(), 10, 0)));
   private static final Facts PROOF =
-      Facts.of(new Proof(90, Map.of(STREAM, 10L), List.of(transfer(9, Outcome.ABORTED, true))));
+      Facts.of(
+          new Proof(
+              90,
+              Map.of(STREAM, 10L),
+              Settlements.of(List.of(transfer(9, Outcome.ABORTED, true)))));
   private static final Facts WRONG =
       Facts.filed(
           List.of(
@@ -392,7 +396,7 @@ class VerdictsTest {
         PROGRESS,
         PROOF,
         mark(9),
-        Facts.of(new Proof(80, Map.of(STREAM, 9L), List.of())));
+        Facts.of(new Proof(80, Map.of(STREAM, 9L), Settlements.NONE)));
     Saved unproven = merged(GAVE_UP);
     assertThat(
             unproven.hear(
@@ -404,7 +408,8 @@ class VerdictsTest {
 
   private static List<ReasonCode> heard(Transfer... told) {
     Saved closed =
-        merged(PROVEN, PROGRESS, PROOF, Facts.of(new Proof(80, Map.of(STREAM, 9L), List.of())));
+        merged(
+            PROVEN, PROGRESS, PROOF, Facts.of(new Proof(80, Map.of(STREAM, 9L), Settlements.NONE)));
     return closed
         .hear(() -> List.of(new Testimony(STREAM, List.of(told), 0)))
         .state(false)

@@ -17,6 +17,7 @@ import io.ledgerwatch.audit.join.Join;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Proof;
+import io.ledgerwatch.harness.facts.Settlements;
 import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Cursor;
@@ -38,7 +39,8 @@ class MissingRepliesTest {
     close.seal(Outcome.ABORTED);
 
     assertThat(close.finish(2)).contains(Close.PASS);
-    assertThat(close.keeper.facts().part(Proof.NONE).unheard()).hasSize(1);
+    assertThat(close.keeper.facts().part(Proof.NONE).unheard())
+        .isEqualTo(Settlements.of(List.of(Close.settled(99, Outcome.ABORTED))));
   }
 
   @Test
