@@ -39,7 +39,7 @@ A placing may break a limit whose other hold was placed many windows before.
 | Carry the pool's state in the progress | It needs a migration, and a rule for every gap and takeover. |
 | List the operations on the 32 limited holds in each tally, and walk back from the snapshot | Chosen. The snapshot gives the state at the end, so nothing is carried. |
 
-The limit is judged only once a stretch has passed every other check. Judged earlier, a replica that skips a void would also be accused of a broken limit.
+The limit was at first judged only once a stretch had passed every other check, since a replica that skips a void would otherwise be accused of a broken limit too. That lost breaches, and [the state is now carried in the progress after all](one-lifecycle-for-checks.md).
 Two wrong guesses showed in the simulation. The finding first named only the copies that had a snapshot, and so seemed to clear the others. And a breach that a replica with its own positions showed first was filed with bounds, though the first member named the commit a moment later.
 
 Rivals share no account. With one payer, the payer's row stops the second placing before the insert is tested at all. They are sent in a call each, because PostgreSQL runs a batch in series. At repeatable read it then broke a limit with the run's first pair of rivals.

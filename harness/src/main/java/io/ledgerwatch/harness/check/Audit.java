@@ -3,8 +3,8 @@ package io.ledgerwatch.harness.check;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.IntentLogReader;
-import io.ledgerwatch.audit.Tally;
 import io.ledgerwatch.audit.capture.Layout;
+import io.ledgerwatch.audit.capture.PieceTally;
 import io.ledgerwatch.audit.exhibit.LossExhibit;
 import io.ledgerwatch.audit.exhibit.SurvivorExhibit;
 import io.ledgerwatch.audit.join.Join;
@@ -40,6 +40,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -87,6 +88,10 @@ public final class Audit {
   private long snapshotMarkedAt;
   private long lastCommon;
   private long weighedThrough;
+
+  /** The heartbeat for which the side checks were last told to answer. */
+  private long owed;
+
   private long delayNanos;
 
   public Audit(
@@ -97,9 +102,12 @@ public final class Audit {
       Auditors auditors,
       FactKeeper keeper,
       Takeover takeover,
-      IntSupplier heartbeatsSent) {
+      IntSupplier heartbeatsSent,
+      List<SideCheck> lasting) {
     Progress from = takeover.from();
     this.takeover = takeover;
+    // The lasting checks may still owe what an earlier audit asked for, which is beyond this.
+    owed = from.window() + 1;
     this.scope = new ClosableLoop(loop);
     this.auditors = auditors;
     this.layout = auditors.layout();
@@ -119,7 +127,6 @@ public final class Audit {
     auditors.tallyApart(areas::of);
     lists = new ListAudit(layout, areas);
     doubts = new DoubtAudit(scope, auditors, windows, keeper);
-    limits = new LimitAudit(spec.bank(), layout, windows, keeper, loop::nanoTime);
     shares = new Workload(spec.bank()).shares();
     PathAudit paths = new PathAudit(scope, store, keeper);
     PartAudit parts = new PartAudit(windows, this::advance);
@@ -133,6 +140,7 @@ public final class Audit {
             spec.slots(),
             heartbeatsSent,
             this::advance);
+    limits = new LimitAudit(spec.bank(), layout, windows, ledger, keeper, loop::nanoTime);
     balances =
         new LoggedBalances(
             scope, auditors, windows, keeper, log, ledger, heartbeatsSent, spec.maxPause());
@@ -164,7 +172,7 @@ public final class Audit {
             new FailedQueries(keeper, windows, ledger),
             layout.members(),
             spec.checks());
-    sideChecks = List.of(paths, queries);
+    sideChecks = Stream.concat(Stream.of(paths, queries), lasting.stream()).toList();
     LoggedSlots logged =
         new LoggedSlots(scope, auditors, windows, keeper, log, ledger, heartbeatsSent);
     SlotBridge bridge = new SlotBridge(scope, spec, log, this::advance);
@@ -193,8 +201,12 @@ public final class Audit {
     return ledger;
   }
 
+  public LimitAudit limits() {
+    return limits;
+  }
+
   public AuditStatus standing() {
-    return new AuditStatus(scope, windows, copies, ledger, checks, sideChecks, queries, delayNanos);
+    return new AuditStatus(scope, windows, copies, ledger, checks, sideChecks, queries, limits);
   }
 
   public SnapshotPeriod snapshotPeriod() {
@@ -296,8 +308,9 @@ public final class Audit {
     ledger.advance(readThrough);
     pieces.advance(readThrough);
     balances.advance(checks::balances);
+    limits.advance(checkedThrough(), this::isGathered);
     // What a search may need stays pinned, and nothing past a violation is called verified.
-    if (keeper.facts().suspicion() == null && keeper.facts().filings().isEmpty()) {
+    if (!keeper.facts().hasFailedACheck()) {
       // A suspicion must be in the facts before the progress that a new leader starts from.
       judgeReads();
       verify();
@@ -380,7 +393,8 @@ public final class Audit {
       balances.marked(window);
       reads.marked(window.ordinal(), progress.window());
       if (common) {
-        sideChecks.forEach(check -> check.owe(window.ordinal()));
+        owed = window.ordinal();
+        sideChecks.forEach(check -> check.owe(owed));
       }
       window.common = common || (window.snapshot && lastCommon <= checkedThrough());
       lastCommon = window.common ? window.ordinal() : lastCommon;
@@ -416,9 +430,15 @@ public final class Audit {
 
   private Window verifiable() {
     long checked =
-        sideChecks.stream()
-            .mapToLong(SideCheck::clearedThrough)
-            .reduce(Math.min(ledger.cleared(), checkedThrough()), Math::min);
+        LongStream.of(
+                ledger.cleared(),
+                checkedThrough(),
+                limits.clearedThrough(),
+                sideChecks.stream().allMatch(check -> check.waitingFor().isEmpty())
+                    ? Long.MAX_VALUE
+                    : owed - 1)
+            .min()
+            .orElseThrow();
     return windows.reach(
         window -> window.isSound() && window.ordinal() <= checked,
         window -> window.snapshots.size() == copies.size() && ledger.isSavedAt(window));
@@ -443,14 +463,15 @@ public final class Audit {
             window ->
                 !window.snapshots.isEmpty()
                     && ledger.isSavedAt(window)
-                    && (window.ordinal() <= checked
-                        || scope.nanoTime() - window.readAt > GATHERING_NANOS));
+                    && (window.ordinal() <= checked || isGathered(window)));
     if (latest.ordinal() > weighedThrough && latest.snapshots.size() < copies.size() && isQuiet()) {
       weighedThrough = latest.ordinal();
-      if (ledger.savedAt(latest).filter(join -> checks.balances(latest, join)).isPresent()) {
-        limits.holdThrough(latest, false);
-      }
+      ledger.savedAt(latest).ifPresent(join -> checks.balances(latest, join));
     }
+  }
+
+  private boolean isGathered(Window window) {
+    return scope.nanoTime() - window.readAt > GATHERING_NANOS;
   }
 
   private void verify() {
@@ -460,9 +481,9 @@ public final class Audit {
       return;
     }
     SlotTotals totals = slots.clear(progress, end).orElse(null);
-    if (totals != null && limits.holdThrough(end, true)) {
+    if (totals != null) {
       countOperations(end);
-      Tally rows = end.snapshots.values().iterator().next().total().rows();
+      PieceTally bank = end.snapshots.values().iterator().next().total();
       keeper.learn(
           Facts.of(
               checks
@@ -473,9 +494,10 @@ public final class Audit {
               end.heartbeat,
               windows.position(end),
               new TreeMap<>(end.positions),
-              rows,
+              bank.rows(),
               join,
-              totals);
+              totals,
+              bank.mix().present());
       lists
           .changedPasts(windows, end, keeper.facts().part(FirstLists.NONE))
           .forEach(found -> keeper.learn(Facts.of(found)));

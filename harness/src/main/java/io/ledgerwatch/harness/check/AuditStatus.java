@@ -21,6 +21,7 @@ public final class AuditStatus {
   private final Checks checks;
   private final List<SideCheck> sideChecks;
   private final QueryAudit queries;
+  private final LimitAudit limits;
 
   AuditStatus(
       Loop loop,
@@ -30,7 +31,8 @@ public final class AuditStatus {
       Checks checks,
       List<SideCheck> sideChecks,
       QueryAudit queries,
-      long delayNanos) {
+      LimitAudit limits) {
+    this.limits = limits;
     this.sideChecks = sideChecks;
     this.queries = queries;
     this.loop = loop;
@@ -141,7 +143,7 @@ public final class AuditStatus {
     return loop.nanoTime() - windows.verified().markedAt;
   }
 
-  /** Shared limits are checked last, as a stretch is verified on all copies together. */
+  /** Shared limits are checked on the members, and no copy is verified beyond that. */
   public Map<String, Long> verifiedThrough() {
     Map<String, Long> verified = new LinkedHashMap<>();
     for (String copy : copies.keySet()) {
@@ -154,10 +156,13 @@ public final class AuditStatus {
     return verified;
   }
 
-  /** If one of some copies has passed every check through a window: a position at or after it. */
+  /**
+   * If the rows of one of some copies have passed their checks through a window, which needs no
+   * log: a position at or after it.
+   */
   public Optional<Long> passedBeyond(long window, List<String> some) {
     return some.stream()
-        .map(copy -> windows.lastPassed(copy, ledger.cleared()))
+        .map(copy -> windows.lastPassed(copy, Long.MAX_VALUE))
         .filter(passed -> passed.ordinal() >= window)
         .map(passed -> windows.shownAt(passed).orElse(Finding.UNBOUNDED))
         .min(Long::compare);
@@ -175,7 +180,7 @@ public final class AuditStatus {
     checked.put(Check.COMMITS, histories);
     checked.put(Check.CONTINUITY, snapshots);
     if (checks.hasSharedLimits()) {
-      checked.put(Check.LIMIT, windows.position(windows.verified()));
+      checked.put(Check.LIMIT, windows.position(limits.held()));
     }
     checked.put(Check.AGREEMENT, histories);
     checked.put(Check.LEDGER, position(ledger.cleared()));

@@ -64,11 +64,6 @@ final class PathAudit implements SideCheck {
     return copies.stream().mapToLong(copy -> copy.mostRows).sum();
   }
 
-  @Override
-  public long clearedThrough() {
-    return waitingFor().isEmpty() ? Long.MAX_VALUE : owed - 1;
-  }
-
   /** The copies that still owe a comparison, in words. */
   @Override
   public List<String> waitingFor() {

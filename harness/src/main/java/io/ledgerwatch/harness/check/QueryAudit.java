@@ -74,11 +74,6 @@ final class QueryAudit implements SideCheck {
     return tasks().mapToLong(task -> task.longestNanos).sum();
   }
 
-  @Override
-  public long clearedThrough() {
-    return tasks().noneMatch(Task::isOwed) ? Long.MAX_VALUE : owed - 1;
-  }
-
   /** The position through which every check has held; empty if the plan has none. */
   OptionalLong heldThrough() {
     HeldChecks held = keeper.facts().part(HeldChecks.NONE);

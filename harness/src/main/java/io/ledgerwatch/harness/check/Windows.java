@@ -53,7 +53,7 @@ public final class Windows {
             Set.of(),
             Map.of(),
             SlotTally.ZERO,
-            MixTally.ZERO);
+            new MixTally(Map.of(), Set.of(), from.holds()));
     from.positions()
         .forEach(
             (copy, own) ->

@@ -38,8 +38,6 @@ import org.jspecify.annotations.Nullable;
 public final class Facts {
   public static final Facts NONE = new Facts();
 
-  private static final int MAX_SKIPPED = 50;
-
   private Phase phase = Phase.OPENING;
   private RunClock clock = RunClock.ZERO;
   private Heartbeat heartbeat = Heartbeat.NONE;
@@ -212,7 +210,12 @@ public final class Facts {
 
   /** Whether nothing has happened that ends the load. */
   public boolean clean() {
-    return filings.isEmpty() && obstacles.isEmpty() && suspicion == null;
+    return obstacles.isEmpty() && !hasFailedACheck();
+  }
+
+  /** Whether the store is accused or suspected. Any other obstacle to a pass stops no check. */
+  public boolean hasFailedACheck() {
+    return !filings.isEmpty() || suspicion != null;
   }
 
   /**
@@ -279,7 +282,6 @@ public final class Facts {
           Stream.concat(skipped.stream(), other.skipped.stream())
               .distinct()
               .sorted(Comparator.comparing(Encoded::value))
-              .limit(MAX_SKIPPED)
               .toList();
     }
     both.parts = parts.merge(other.parts);

@@ -18,20 +18,15 @@ import java.util.function.BinaryOperator;
  * @param through a position before the last snapshot whose sum was judged
  * @param wrong the last sum that was not the bank's. It bars a pass until it is filed or excused
  * @param right the last sum that was the bank's
- * @param troubles why a copy gave none at the close
  */
-public record OwnSums(
-    Map<String, Long> through,
-    Map<String, Wrong> wrong,
-    Map<String, Right> right,
-    Map<String, String> troubles)
+public record OwnSums(Map<String, Long> through, Map<String, Wrong> wrong, Map<String, Right> right)
     implements Part<OwnSums> {
-  public static final OwnSums NONE = new OwnSums(Map.of(), Map.of(), Map.of(), Map.of());
+  public static final OwnSums NONE = new OwnSums(Map.of(), Map.of(), Map.of());
 
   /**
    * A right sum.
    *
-   * @param closing whether it was asked for after the load
+   * @param closing whether it showed a last heartbeat
    * @param window the latest heartbeat when it came
    * @param tokens the copy's life and history when it was asked for
    * @param version the copy's, or 0 if its sums give none
@@ -69,23 +64,19 @@ public record OwnSums(
   }
 
   public static Facts judged(String name, long position) {
-    return Facts.of(new OwnSums(Map.of(name, position), Map.of(), Map.of(), Map.of()));
+    return Facts.of(new OwnSums(Map.of(name, position), Map.of(), Map.of()));
   }
 
   public static Facts of(String name, Wrong sum) {
-    return Facts.of(new OwnSums(Map.of(), Map.of(name, sum), Map.of(), Map.of()));
+    return Facts.of(new OwnSums(Map.of(), Map.of(name, sum), Map.of()));
   }
 
   public static Facts of(String name, Right sum) {
-    return Facts.of(new OwnSums(Map.of(), Map.of(), Map.of(name, sum), Map.of()));
-  }
-
-  public static Facts trouble(String name, String words) {
-    return Facts.of(new OwnSums(Map.of(), Map.of(), Map.of(), Map.of(name, words)));
+    return Facts.of(new OwnSums(Map.of(), Map.of(), Map.of(name, sum)));
   }
 
   /** Whether a copy has given the right sum after the load. */
-  public boolean isClosed(String name) {
+  private boolean isClosed(String name) {
     Right last = right.get(name);
     return last != null && last.closing;
   }
@@ -97,9 +88,8 @@ public record OwnSums(
         : List.of(
             new Reason(
                 ReasonCode.CLOSING_INCOMPLETE,
-                "The total that %s itself gives could not be checked: %s."
-                    .formatted(
-                        name, troubles.getOrDefault(name, "it gave no right one after the load"))));
+                "The total that %s itself gives could not be checked after the load."
+                    .formatted(name)));
   }
 
   public Optional<Wrong> open(String name) {
@@ -114,10 +104,7 @@ public record OwnSums(
     other.wrong.forEach((name, sum) -> sums.merge(name, sum, BinaryOperator.maxBy(Wrong.LATER)));
     Map<String, Right> rights = new TreeMap<>(right);
     other.right.forEach((name, sum) -> rights.merge(name, sum, BinaryOperator.maxBy(Right.LATER)));
-    Map<String, String> words = new TreeMap<>(troubles);
-    other.troubles.forEach(
-        (name, why) -> words.merge(name, why, BinaryOperator.maxBy(Comparator.naturalOrder())));
-    return new OwnSums(positions, sums, rights, words);
+    return new OwnSums(positions, sums, rights);
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.Map;
  * @param positions each copy's own
  * @param rows the accounts there
  * @param slots the slots and markers there
+ * @param holds a bit for each hold under a shared limit that exists there
  */
 public record Progress(
     Heartbeat heartbeat,
@@ -19,7 +20,8 @@ public record Progress(
     Map<String, Long> positions,
     Tally rows,
     Join.State join,
-    SlotTotals slots) {
+    SlotTotals slots,
+    long holds) {
 
   /** At the opening. */
   public Progress(
@@ -28,7 +30,7 @@ public record Progress(
       Map<String, Long> positions,
       Tally rows,
       Join.State join) {
-    this(heartbeat, position, positions, rows, join, SlotTotals.opening(position));
+    this(heartbeat, position, positions, rows, join, SlotTotals.opening(position), 0);
   }
 
   public long window() {

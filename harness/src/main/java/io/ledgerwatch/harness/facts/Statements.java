@@ -16,25 +16,17 @@ public record Statements(Map<String, Asked> copies) implements Part<Statements> 
    *
    * @param closed whether it has answered each statement after the load, of each subject
    * @param through a position before the latest transaction whose answers agreed
-   * @param trouble why it gave no answer after the load, or nothing
    */
-  public record Asked(boolean closed, long through, String trouble) {
-    private static final Asked NEVER = new Asked(false, 0, "");
+  public record Asked(boolean closed, long through) {
+    private static final Asked NEVER = new Asked(false, 0);
 
     Asked merge(Asked other) {
-      return new Asked(
-          closed || other.closed,
-          Math.max(through, other.through),
-          trouble.compareTo(other.trouble) < 0 ? other.trouble : trouble);
+      return new Asked(closed || other.closed, Math.max(through, other.through));
     }
   }
 
   public static Facts of(String copy, Asked asked) {
     return Facts.of(new Statements(Map.of(copy, asked)));
-  }
-
-  public boolean isClosed(String copy) {
-    return copies.getOrDefault(copy, Asked.NEVER).closed;
   }
 
   @Override
@@ -46,12 +38,10 @@ public record Statements(Map<String, Asked> copies) implements Part<Statements> 
 
   /** See {@link Duty#STATEMENTS}. */
   List<Reason> undone(String copy) {
-    Asked asked = copies.getOrDefault(copy, Asked.NEVER);
-    String text =
-        "After the load, %s did not answer every statement. %s".formatted(copy, asked.trouble);
-    return asked.closed
+    String text = "After the load, %s did not answer every statement.".formatted(copy);
+    return copies.getOrDefault(copy, Asked.NEVER).closed
         ? List.of()
-        : List.of(new Reason(ReasonCode.CLOSING_INCOMPLETE, text.strip()));
+        : List.of(new Reason(ReasonCode.CLOSING_INCOMPLETE, text));
   }
 
   /** How far the check got on every copy that has answered. */

@@ -94,11 +94,6 @@ final class Closing {
     }
   }
 
-  /** The ordinal of the last heartbeat, once it follows every transfer; otherwise 0. */
-  long lastAfterAllTransfers() {
-    return prover.isLastCurrent() ? prover.last() : 0;
-  }
-
   void forgetLastHeartbeat() {
     prover.lastIs(0, Prover.OPEN);
   }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks one copy its statements, one at a time: again and again under load, and after it once more
- * of every subject, in a transaction that shows a heartbeat of the close.
+ * of every subject, in a transaction that shows the last heartbeat.
  */
 final class StatementWatch implements SideCheck {
   private static final Duration PERIOD = Duration.ofMillis(20);
@@ -58,6 +58,7 @@ final class StatementWatch implements SideCheck {
     long dueAt = loop.nanoTime();
     long longestNanos;
     boolean done;
+    String trouble = "";
 
     Task(BankStatement statement) {
       this.statement = statement;
@@ -84,6 +85,26 @@ final class StatementWatch implements SideCheck {
         .toList();
   }
 
+  @Override
+  public void owe(long window) {
+    owed = window;
+    restsUntil = loop.nanoTime();
+    for (Task task : tasks) {
+      task.done = false;
+      task.dueAt = restsUntil;
+      task.longestNanos = 0;
+    }
+  }
+
+  @Override
+  public List<String> waitingFor() {
+    return tasks.stream()
+        .filter(task -> owed > 0 && !task.done && !keeper.facts().hasFailedACheck())
+        .map(task -> "%s (to answer every statement%s)".formatted(copy, task.trouble))
+        .distinct()
+        .toList();
+  }
+
   /**
    * Grows while a statement that the close waits for is slow, and has taken longer than any earlier
    * try.
@@ -104,17 +125,8 @@ final class StatementWatch implements SideCheck {
   private void tick() {
     Facts facts = keeper.facts();
     long now = loop.nanoTime();
-    boolean closing =
-        facts.phase() == Phase.CLOSING
-            && facts.clean()
-            && !facts.part(Statements.NONE).isClosed(copy);
-    if (closing && owed == 0) {
-      owed = Math.max(1, facts.heartbeat().ordinal());
-      restsUntil = now;
-      tasks.forEach(task -> task.dueAt = now);
-    }
-
-    boolean wanted = closing || facts.phase() == Phase.LOAD;
+    boolean wanted =
+        facts.phase() == Phase.LOAD || (facts.phase() == Phase.CLOSING && !facts.hasFailedACheck());
     if (running == null) {
       tasks.stream()
           .filter(task -> wanted && !task.done && now - task.dueAt >= 0 && now - restsUntil >= 0)
@@ -122,7 +134,7 @@ final class StatementWatch implements SideCheck {
           .ifPresent(this::ask);
     } else if (!wanted || askedFor != owed || now - askedAt > BankStatement.LIMIT.toNanos()) {
       stop();
-    } else if (closing && now - askedAt > MOST_REST_NANOS) {
+    } else if (owed > 0 && now - askedAt > MOST_REST_NANOS) {
       running.longestNanos = Math.max(running.longestNanos, now - askedAt);
     }
   }
@@ -168,9 +180,9 @@ final class StatementWatch implements SideCheck {
   }
 
   private void gaveNone(Task task, String why) {
-    if (askedFor > 0) {
-      String trouble = "\"%s\" failed: %s".formatted(task.statement.name(), why);
-      keeper.learn(Statements.of(copy, new Asked(false, 0, Explanation.printable(trouble))));
+    if (askedFor > 0 && askedFor == owed) {
+      task.trouble =
+          Explanation.printable(": \"%s\" failed: %s".formatted(task.statement.name(), why));
     }
   }
 
@@ -188,14 +200,14 @@ final class StatementWatch implements SideCheck {
     }
     Heartbeat shown = Heartbeat.parse(Objects.requireNonNullElse(reply.marker(), ""));
     if (shown.isOfAnotherRunThan(keeper.facts().heartbeat()) || shown.ordinal() < askedFor) {
-      gaveNone(task, "it does not show the heartbeats of the close");
+      gaveNone(task, "it does not show the last heartbeat");
       return;
     }
-    task.done = askedFor > 0;
+    task.done = askedFor > 0 && askedFor == owed;
     boolean closed = task.done && tasks.stream().allMatch(one -> one.done);
     if (closed || loop.nanoTime() - toldAt > LEAST_REST_NANOS) {
       toldAt = loop.nanoTime();
-      keeper.learn(Statements.of(copy, new Asked(closed, shown.floor(), "")));
+      keeper.learn(Statements.of(copy, new Asked(closed, shown.floor())));
     }
   }
 }

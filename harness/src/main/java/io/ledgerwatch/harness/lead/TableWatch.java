@@ -58,6 +58,7 @@ final class TableWatch implements SideCheck {
 
   private int roundsEnded;
   private long headway;
+  private String trouble = "";
 
   private record Answer(Heartbeat shown, TableDigests digests) {}
 
@@ -82,12 +83,23 @@ final class TableWatch implements SideCheck {
   /** The members must agree in snapshots that show this heartbeat, or a later one. */
   @Override
   public void owe(long ordinal) {
-    if (ordinal > owed && !members.isEmpty()) {
+    if (!members.isEmpty()) {
       owed = ordinal;
-      keeper.learn(Facts.of(new ComparedTables(owed, 0, 0, "")));
       rounds.clear();
       beginRound(owed);
     }
+  }
+
+  @Override
+  public List<String> waitingFor() {
+    return isAwaited()
+        ? List.of("the members (to have the ledger's tables compared%s)".formatted(trouble))
+        : List.of();
+  }
+
+  private boolean isAwaited() {
+    Facts facts = keeper.facts();
+    return facts.part(ComparedTables.NONE).agreed() < owed && !facts.hasFailedACheck();
   }
 
   /** Grows while a member's tables are read further than they were before. */
@@ -112,11 +124,7 @@ final class TableWatch implements SideCheck {
   }
 
   private void tick() {
-    Facts facts = keeper.facts();
-    if (owed == 0
-        || !facts.clean()
-        || facts.ending() != null
-        || facts.part(ComparedTables.NONE).isDone()) {
+    if (!isAwaited() || keeper.facts().ending() != null) {
       stop();
     } else {
       members.forEach(Member::tick);
@@ -146,12 +154,12 @@ final class TableWatch implements SideCheck {
             .toList();
     if (differing.isEmpty()) {
       leftOut.forEach(this::exclude);
-      keeper.learn(Facts.of(new ComparedTables(owed, owed, through, "")));
+      keeper.learn(Facts.of(new ComparedTables(owed, through)));
       return;
     }
     if (round.values().stream().map(TableDigests::receipts).distinct().count() > 1) {
       rounds.clear();
-      trouble("Their receipts differed.");
+      trouble("their receipts differed");
     } else {
       remember(round, differing);
     }
@@ -185,7 +193,7 @@ final class TableWatch implements SideCheck {
               "Counted and hashed the ledger's tables on every member, %d times."
                   .formatted(TableExhibit.ROUNDS)));
     } else if (rounds.size() == TableExhibit.ROUNDS) {
-      trouble("Something kept changing the table \"%s\".".formatted(differing.get(0)));
+      trouble("something kept changing the table \"%s\"".formatted(differing.get(0)));
     }
   }
 
@@ -204,7 +212,7 @@ final class TableWatch implements SideCheck {
   }
 
   private void trouble(String text) {
-    keeper.learn(Facts.of(new ComparedTables(owed, 0, 0, Explanation.printable(text))));
+    trouble = "; " + Explanation.printable(text);
   }
 
   private final class Member {
@@ -261,7 +269,7 @@ final class TableWatch implements SideCheck {
               endRound();
             } else if (StoreException.of(failure).kind() != StoreException.Kind.NOT_YET) {
               restsUntil = loop.nanoTime() + REST_AFTER_A_FAILURE_NANOS;
-              trouble("On %s: %s".formatted(copy, StoreException.of(failure).getMessage()));
+              trouble("on %s: %s".formatted(copy, StoreException.of(failure).getMessage()));
             }
           });
     }

@@ -33,9 +33,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks one copy for its own total, again and again under load, and once more after it. The close
- * waits for the one under way and for that last one. A wrong one is filed only when the audit has
- * verified the stored rows beyond it. If those are wrong, other checks say more.
+ * Asks one copy for its own total, again and again under load, and in a snapshot that shows the
+ * last heartbeat. A wrong one is filed only when the audit has checked the stored rows beyond it.
+ * If those are wrong, other checks say more.
  *
  * <p>A copy that replays its log comes by totals from before the load. So its heartbeat is read
  * first. If that shows the open bank, the total must too. If not, the copy still owes one, and
@@ -77,7 +77,16 @@ final class TotalWatch implements SideCheck {
   private @Nullable CompletableFuture<Void> unwanted;
   private long askedAt;
   private long verifiedWhenAsked;
-  private boolean askedAfterLoad;
+
+  /** The heartbeat that a right sum must show to count for the close; 0 until then. */
+  private long owed;
+
+  private long askedFor;
+
+  /** The heartbeat that the last right sum showed. */
+  private long rightAt;
+
+  private String trouble = "";
   private long longestNanos;
   private int shortInARow;
   private boolean excused;
@@ -118,6 +127,20 @@ final class TotalWatch implements SideCheck {
     return Objects.requireNonNullElse(total.copy(), "the store");
   }
 
+  @Override
+  public void owe(long window) {
+    owed = window;
+  }
+
+  @Override
+  public List<String> waitingFor() {
+    return isOwed() ? List.of("%s (to give its own total%s)".formatted(name, trouble)) : List.of();
+  }
+
+  private boolean isOwed() {
+    return rightAt < owed && !keeper.facts().hasFailedACheck();
+  }
+
   /** Grows while a sum that the close waits for has taken longer than any earlier try. */
   @Override
   public long headway() {
@@ -141,14 +164,16 @@ final class TotalWatch implements SideCheck {
   private void tick() {
     Facts facts = keeper.facts();
     OwnSums sums = facts.part(OwnSums.NONE);
-    boolean owed = facts.phase() == RunState.Phase.CLOSING && facts.clean() && !sums.isClosed(name);
-    boolean wanted = owed || facts.phase() == RunState.Phase.LOAD;
+    boolean wanted =
+        facts.phase() == RunState.Phase.LOAD
+            || (facts.phase() == RunState.Phase.CLOSING
+                && (owed == 0 ? !facts.hasFailedACheck() : isOwed()));
     long waited = loop.nanoTime() - askedAt;
     if (!wanted || waited > OwnTotal.LIMIT.toNanos()) {
       stop();
-    } else if (owed && unwanted != null) {
+    } else if (isOwed() && unwanted != null) {
       longestNanos = Math.max(longestNanos, waited);
-    } else if (owed && !askedAfterLoad) {
+    } else if (isOwed() && askedFor != owed) {
       dueAt = loop.nanoTime();
     }
     if (unwanted != null || loop.nanoTime() - dueAt < 0) {
@@ -160,13 +185,13 @@ final class TotalWatch implements SideCheck {
       settle(wrong);
     } else if (wanted && (wrong == null || mayBeAReload(wrong))) {
       // The audit may come long after a reload that would excuse it, so it is not waited for.
-      ask(owed);
+      ask();
     }
   }
 
-  private void ask(boolean afterLoad) {
-    longestNanos = askedAfterLoad ? longestNanos : 0;
-    askedAfterLoad = afterLoad;
+  private void ask() {
+    longestNanos = askedFor == owed ? longestNanos : 0;
+    askedFor = owed;
     CompletableFuture<Void> mine = new CompletableFuture<>();
     unwanted = mine;
     askedAt = loop.nanoTime();
@@ -180,7 +205,7 @@ final class TotalWatch implements SideCheck {
           long took = loop.nanoTime() - askedAt;
           long accounts = keeper.judge().setting().bank().accounts();
           // After the load there is nothing to spare the store for, and the close is waiting.
-          rest(afterLoad ? 0 : restNanos(Math.min(took, lastNanos), accounts));
+          rest(owed > 0 ? 0 : restNanos(Math.min(took, lastNanos), accounts));
           lastNanos = took;
           if (failure != null) {
             gaveNone(String.valueOf(StoreException.of(failure).getMessage()));
@@ -191,9 +216,7 @@ final class TotalWatch implements SideCheck {
   }
 
   private void gaveNone(String why) {
-    if (askedAfterLoad) {
-      keeper.learn(OwnSums.trouble(name, Explanation.printable(why)));
-    }
+    trouble = ": " + Explanation.printable(why);
   }
 
   static long restNanos(long tookNanos, long accounts) {
@@ -223,7 +246,7 @@ final class TotalWatch implements SideCheck {
     } else if (earlier == null) {
       keeper.learn(OwnSums.judged(name, isOfTheOpenBank(shown) ? shown.floor() : 0));
       if (right) {
-        takeRight(answer, before);
+        takeRight(answer, shown, before);
       } else {
         takeWrong(sum, shown, whenWhole(before.tokens));
       }
@@ -267,13 +290,17 @@ final class TotalWatch implements SideCheck {
     return answer.version() < lastVersion() || (needsALook() && !isOfTheOpenBank(before.heartbeat));
   }
 
-  private void takeRight(OwnTotal.Answer answer, Look before) {
+  private void takeRight(OwnTotal.Answer answer, Heartbeat shown, Look before) {
+    rightAt = shown.ordinal();
+    trouble = "";
     shortInARow = 0;
     excused = false;
     long latest = keeper.facts().heartbeat().ordinal();
     keeper.learn(
         OwnSums.of(
-            name, new OwnSums.Right(askedAfterLoad, latest, before.tokens, answer.version())));
+            name,
+            new OwnSums.Right(
+                owed > 0 && rightAt >= owed, latest, before.tokens, answer.version())));
   }
 
   private void takeWrong(SumExhibit sum, Heartbeat shown, String tokens) {
@@ -378,7 +405,7 @@ final class TotalWatch implements SideCheck {
         List.of(
             "Had %s sum all accounts by itself, in one snapshot at its newest time."
                 .formatted(name),
-            "Waited until every other check had passed beyond that snapshot."));
+            "Waited until the stored rows had passed their checks beyond that snapshot."));
   }
 
   /** Those that can give this total. */

@@ -170,6 +170,7 @@ public final class Searches {
   /** Whether nothing is left to examine, for now. */
   public boolean idle() {
     return hasExamined()
+        && !audit.limits().isUndecided()
         && spares.stream().noneMatch(SpareReading::owesASecondReading)
         && refiners.stream().allMatch(Examiner::idle);
   }
@@ -226,6 +227,7 @@ public final class Searches {
         .addTo(awaited)
         .unless(running.isEmpty(), running.size() + " searches under way")
         .unless(owed().isEmpty(), owed().size() + " searches owed")
+        .unless(!audit.limits().isUndecided(), "a judgement of a shared limit")
         .unless(!mayShowDamagedSlots(), "a judgement of the slots")
         .unless(losses.isComplete(), "a look at every copy's slots with the log closed");
   }
@@ -281,11 +283,15 @@ public final class Searches {
     } else {
       kept.narrowTheLoss();
     }
-    if (hasExamined() && losses.hasLooked() && !keeper.facts().filings().isEmpty()) {
-      Map<String, Long> examined = new TreeMap<>();
-      layout.copies().forEach(copy -> examined.put(copy, position(examinedThrough(copy))));
-      long accounted = position(audit.standing().accounted(losses.hasCounted()));
-      keeper.learn(Facts.of(Heartbeat.NONE, new SearchExtent(examined, List.of(), accounted)));
+    if (!keeper.facts().filings().isEmpty() && running.isEmpty() && owed().isEmpty()) {
+      Window accounted =
+          audit.limits().judgeUpToTheFindings(audit.standing().accounted(losses.hasCounted()));
+      if (hasExamined() && losses.hasLooked()) {
+        Map<String, Long> examined = new TreeMap<>();
+        layout.copies().forEach(copy -> examined.put(copy, position(examinedThrough(copy))));
+        keeper.learn(
+            Facts.of(Heartbeat.NONE, new SearchExtent(examined, List.of(), position(accounted))));
+      }
     }
     if (contradictedSince != null
         && keeper.facts().filings().isEmpty()

@@ -48,6 +48,15 @@ class FactsTest {
   private static final Facts PROVEN = Facts.of(new Ending(Verdict.PASS, List.of()));
 
   @Test
+  void noSentenceOnWhatWasNotCheckedIsDropped() {
+    Facts facts = Facts.NONE;
+    for (int table = 0; table < 200; table++) {
+      facts = facts.merge(JUDGE, Facts.excluding("Not table " + table), Instant.EPOCH);
+    }
+    assertThat(facts.skipped()).hasSize(200);
+  }
+
+  @Test
   void anAnswerLeavesOutTheSmallFactsThatItsQuestionHadAndKeepsThoseThatAreNewer() {
     Facts earlier = small(1000, 8);
     Facts later = small(2000, 9);

@@ -141,11 +141,12 @@ class ClosingTest {
     Heartbeats.Acknowledged early = new Heartbeats.Acknowledged(Heartbeat.NONE.next(0, 0), 1);
     closing.mark(audit, early, closing.wantedLastHeartbeat());
     assertThat(snapshots).hasSize(1);
-    assertThat(closing.lastAfterAllTransfers()).isZero();
 
     close.run(1);
+    assertThat(closing.wantedLastHeartbeat()).isPresent();
     acknowledge(closing.wantedLastHeartbeat());
-    assertThat(closing.lastAfterAllTransfers()).isEqualTo(snapshots.get(1).ordinal());
+    assertThat(snapshots).hasSize(2);
+    assertThat(closing.wantedLastHeartbeat()).isEmpty();
   }
 
   @Test

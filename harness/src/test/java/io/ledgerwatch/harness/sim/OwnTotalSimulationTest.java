@@ -243,8 +243,9 @@ class OwnTotalSimulationTest {
       if (strike == Strike.REFUSED) {
         assertThat(report.ending().reasons())
             .extracting(Reason::text)
-            .containsExactly(
-                "The total that replica-1 itself gives could not be checked: permission denied.");
+            .singleElement()
+            .asString()
+            .endsWith("it waited for replica-1 (to give its own total: permission denied).");
         return;
       }
       if (!strike.fails) {
