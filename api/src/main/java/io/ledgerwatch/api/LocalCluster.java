@@ -90,6 +90,14 @@ public interface LocalCluster {
   }
 
   /**
+   * The signal on which a member's command shuts its server down in good order, and then ends. An
+   * upgrade sends it. The end of a run sends {@code TERM}, and kills the member a second later.
+   */
+  default String orderlyStopSignal() {
+    return "TERM";
+  }
+
+  /**
    * Makes another member take the writes, and returns once it does. The leader may be up or down.
    *
    * @throws UnsupportedOperationException if the store has no way to be told

@@ -77,11 +77,15 @@ public final class NodeProcess {
    *
    * @param again gives the words for a later start, and may wait for other nodes
    * @param upgraded does the same once the node has been upgraded
+   * @param orderlyStop the signal that stops it for an upgrade
    */
   public record Program(
-      List<String> first, Supplier<List<String>> again, Supplier<List<String>> upgraded) {
+      List<String> first,
+      Supplier<List<String>> again,
+      Supplier<List<String>> upgraded,
+      String orderlyStop) {
     public Program(List<String> first, Supplier<List<String>> again) {
-      this(first, again, again);
+      this(first, again, again, "TERM");
     }
 
     public static Program always(List<String> words) {
@@ -91,7 +95,10 @@ public final class NodeProcess {
     /** The same, run through a command such as {@code env}. */
     public Program through(List<String> prefix) {
       return new Program(
-          join(prefix, first), () -> join(prefix, again.get()), () -> join(prefix, upgraded.get()));
+          join(prefix, first),
+          () -> join(prefix, again.get()),
+          () -> join(prefix, upgraded.get()),
+          orderlyStop);
     }
   }
 
@@ -188,7 +195,7 @@ public final class NodeProcess {
    */
   public boolean stopToUpgrade(Duration patience) {
     upgraded = true;
-    terminate();
+    Shell.signal(program.orderlyStop, family().stream().limit(1).toList());
     return awaitEnd(System.nanoTime() + patience.toNanos());
   }
 

@@ -215,7 +215,8 @@ final class ThrowawayCluster implements AutoCloseable {
         new NodeProcess.Program(
                 member.command(),
                 () -> cluster.rejoin(settings, member),
-                () -> cluster.rejoin(settings, upgraded(member)))
+                () -> cluster.rejoin(settings, upgraded(member)),
+                cluster.orderlyStopSignal())
             .through(cluster.confinement())
             .through(environment);
     Node node = equipment.topology().target(name).get(0);

@@ -119,6 +119,12 @@ public final class Throwaway implements ConfigurableCluster {
     return Objects.requireNonNull(formation).confinement();
   }
 
+  /** The member's script is in a hurry after {@code TERM}. */
+  @Override
+  public String orderlyStopSignal() {
+    return "USR1";
+  }
+
   @Override
   public void initialize(StoreSettings settings) {
     ClusterOperator made =

@@ -74,6 +74,10 @@ recover() {
   fi
 }
 
+# An upgrade asks for a normal shutdown.
+running=''
+trap '[ -z "$running" ] || { kill -s TERM "$running" && wait "$running"; } || :; exit 0' USR1
+
 while :; do
   rm -f waiting.* go.* stop.*
   recover "$@"
@@ -93,11 +97,13 @@ while :; do
   status=0
   rm -f data/server.sock
   setpriv --pdeathsig KILL "$server" "$@" --wsrep-start-position="$position" $new &
-  while kill -0 $! 2>/dev/null; do
-    [ ! -f stop.$$ ] || kill -s KILL $! || :
+  running=$!
+  while kill -0 $running 2>/dev/null; do
+    [ ! -f stop.$$ ] || kill -s KILL $running || :
     sleep 0.2
   done
-  wait $! || status=$?
+  wait $running || status=$?
+  running=''
   [ ! -f stop.$$ ] || status=1
   # Galera ends a node on purpose when it cannot join, and expects its service to be restarted.
   case $status in

@@ -27,8 +27,9 @@ start() {
   server=$!
 }
 
+# Takes the signal for the server.
 stop() {
-  [ -z "$server" ] || { kill -s KILL "$server" && wait "$server"; } 2>/dev/null || :
+  [ -z "$server" ] || { kill -s "$1" "$server" && wait "$server"; } 2>/dev/null || :
   server=''
 }
 
@@ -100,12 +101,14 @@ fill() {
     sync data/whole data
     rm "$orders/empty"
   else
-    stop
+    stop KILL
   fi
   rm "$orders/fill"
 }
 
 server=''
+# An upgrade asks for a normal shutdown.
+trap 'stop TERM; exit 0' USR1
 rm -f "$orders/fill"
 [ -e data/whole ] || : >"$orders/empty"
 while :; do
@@ -113,5 +116,5 @@ while :; do
   [ "$server" ] || start "$@"
   until [ -e "$orders/empty" ] || [ -e "$orders/stop.$life" ]; do require_server && sleep 0.2; done
   echo "ledgerwatch: the server is killed: $(cat "$orders/empty" "$orders/stop.$life" 2>/dev/null)"
-  stop
+  stop KILL
 done

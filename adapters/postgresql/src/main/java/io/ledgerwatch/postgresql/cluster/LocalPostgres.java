@@ -187,6 +187,12 @@ public final class LocalPostgres implements ConfigurableCluster {
     return variables;
   }
 
+  /** The member's script is in a hurry after {@code TERM}. */
+  @Override
+  public String orderlyStopSignal() {
+    return "USR1";
+  }
+
   @Override
   public void initialize(StoreSettings settings) {
     Control folder = Objects.requireNonNull(control);

@@ -2,6 +2,7 @@
 
 Patroni orphans the server on purpose. This process adopts it, so a fault that is sent to the
 member's descendants reaches it. When Patroni or the member's script ends, it ends the rest.
+On SIGINT it first lets Patroni shut the server down in good order.
 
 Arguments: the script's process id, Patroni, its configuration, the member's folder, and that of
 the server's programs.
@@ -19,7 +20,7 @@ import time
 PR_SET_PDEATHSIG = 1
 PR_SET_CHILD_SUBREAPER = 36
 SECONDS_TO_QUIT = 0.5
-WAKING = {signal.SIGCHLD, signal.SIGCONT, signal.SIGQUIT, signal.SIGTERM}
+WAKING = {signal.SIGCHLD, signal.SIGCONT, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM}
 
 
 def shared(path):
@@ -72,8 +73,11 @@ def main(script, program, configuration, home, tools):
     patroni = subprocess.Popen([program, shared(configuration)], preexec_fn=unblock)
     try:
         while os.getppid() == int(script) and patroni.pid in children():
-            if signal.sigwait(WAKING) in (signal.SIGQUIT, signal.SIGTERM):
+            woken_by = signal.sigwait(WAKING)
+            if woken_by in (signal.SIGQUIT, signal.SIGTERM):
                 break
+            if woken_by == signal.SIGINT:
+                os.kill(patroni.pid, signal.SIGTERM)
     finally:
         end_all()
 

@@ -38,10 +38,11 @@ serving() {
   return 1
 }
 
+# Takes the signal for the server. QUIT is an immediate shutdown, which is a crash.
 stop() {
   # A server that is only just starting still ignores the signal.
   while [ -n "$server" ] && serving; do
-    kill -QUIT "$server"
+    kill -s "$1" "$server"
     sleep 0.1
   done
   server=''
@@ -128,7 +129,7 @@ serve() {
     fi
     sleep 0.1
   done
-  stop
+  stop QUIT
 }
 
 # Patroni gets the server's programs with rewind.sh for pg_rewind, if this file system runs scripts.
@@ -154,7 +155,7 @@ manage() {
     [ ! -e "$data/global/pg_control" ] || held=$generation # A clone gets this file last.
     [ "$held" = "$before" ] || tell_held
     if [ "$action" = create ] && [ -z "$held" ]; then
-      stop
+      stop QUIT
       replace_data create
     fi
     if [ -z "$server" ]; then
@@ -168,7 +169,9 @@ manage() {
   exit 1
 }
 
-trap 'stop; exit 0' TERM INT
+trap 'stop QUIT; exit 0' TERM INT
+# An upgrade asks for a fast shutdown.
+trap 'stop INT; exit 0' USR1
 own "$home"
 cd / || exit
 [ "$name" != subscriber ] || gate &
