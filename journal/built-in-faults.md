@@ -93,4 +93,4 @@ With 11 or 12 faults in force, the hosts were as before 16 s after the launcher 
 | A full disk failed on a member that was down. | The guard asked for an open file. | The probe before the load is trusted then. |
 | A full disk of 10 s lasted 38 s. | A kill ended inside it, and waited for an etcd that could not start. | The end of the full disk starts the member. |
 
-One weakness is left. A fault's time counts from the call of the prefix. A step takes 0.35 to 0.43 s on idle cores, but on the starved ones a fault took effect up to 14 s after its time. Two flapping links of 5 s were therefore cut only once. Counting from the effect would mend that, but it changes the timing of every plan with commands, and was not tried.
+One weakness is left. A fault's time counts from the call of the prefix. A step takes 0.35 to 0.43 s on idle cores, but on the starved ones a fault took effect up to 14 s after its time. Two flapping links of 5 s were therefore cut only once. Counting from the effect would mend that, but it changes the timing of every plan with commands, and was not tried. It was [built later](steps-that-can-be-cut.md), for the built-in faults.

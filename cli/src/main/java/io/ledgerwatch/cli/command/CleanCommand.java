@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.command;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.cli.doctor.Signal;
+import io.ledgerwatch.cli.fault.Hosts;
 import io.ledgerwatch.cli.fault.Leftovers;
 import io.ledgerwatch.cli.fault.NotedFaults;
 import io.ledgerwatch.cli.node.Holder;
@@ -99,6 +100,7 @@ public final class CleanCommand implements Callable<Integer> {
       for (RunFolder run : runs) {
         whole &= endFaults(run, store);
       }
+      whole &= Hosts.sweep(store, this::say);
       if (!store.endpoints().isEmpty()) {
         standingMark(store).ifPresent(mark -> requireDead(mark, runs));
       }

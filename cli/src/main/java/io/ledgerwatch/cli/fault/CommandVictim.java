@@ -7,6 +7,7 @@ import io.ledgerwatch.harness.facts.FaultRecord;
 import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.report.AppliedFault;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class CommandVictim implements Victim {
   private static final Logger LOG = LoggerFactory.getLogger(CommandVictim.class);
 
+  /** What the report says of a bridge or a ring that had no packet to drop. */
+  static final String IDLE = "it sent nothing over the links that were cut";
+
   private final StoreCommands commands;
   private final FaultRecordBook book;
   private final StoreCommands.Target target;
@@ -31,6 +35,8 @@ final class CommandVictim implements Victim {
 
   /** The commands that have put it in a state which, as far as is known, it is still in. */
   private final Set<String> holding = new HashSet<>();
+
+  private final SeenFaults seen = new SeenFaults();
 
   CommandVictim(StoreCommands commands, FaultRecordBook book, StoreCommands.Target target) {
     this.commands = commands;
@@ -60,25 +66,37 @@ final class CommandVictim implements Victim {
           commands.owe(effect.undoCommand(), target);
           book.intend(commands.has(effect.undoCommand()) ? deed.with(FaultRecord.Undo.OWED) : deed);
           applied.put(effect.command(), effect);
-          commands.hold(effect.undoCommand(), target);
+          commands.hold(effect.undoCommand(), target, seen);
         };
     if (holding.contains(effect.command())) {
       writeDown.run();
       return Optional.of("another fault held it so already, and no command was run");
     }
     String note = confirms(episode) ? "" : AppliedFault.ONLY_RAN;
+    // A step that is run again would hide that its earlier fault had ended.
+    Map<Effect, Long> earlier =
+        seen.take(
+            other ->
+                other.command().equals(effect.command())
+                    || (other.action().kills() && effect.action().kills()));
+    Map<String, String> variables = new HashMap<>(commands.variables(episode, target));
+    variables.putAll(SeenFaults.expecting(earlier));
+    List<FaultRecord> before = owed();
     try {
-      commands.run(
-          effect.command(),
-          target,
-          commands.variables(episode, target),
-          effect.timeout(),
-          writeDown);
+      commands.run(effect.command(), target, variables, effect.timeout(), writeDown);
     } catch (StoreCommands.Failed e) {
-      if (e.status != Via.NO_TRAFFIC || !effect.isPartial() || !note.isEmpty()) {
+      if (e.status == Via.LAPSED && !earlier.isEmpty()) {
+        lapsed(before, earlier);
+      } else if (e.status == Via.NO_TRAFFIC && effect.isPartial() && confirms(episode)) {
+        note = IDLE;
+      } else {
         throw e;
       }
-      note = "it sent nothing over the links that were cut";
+    }
+    if (confirms(episode)) {
+      earlier.keySet().forEach(other -> seen.add(other, commands.nowMillis()));
+      seen.add(effect, commands.nowMillis());
+      dateFromItsEffect(episode);
     }
     if (List.of(Action.KILL, Action.PAUSE, Action.PARTITION, Action.ISOLATE)
         .contains(effect.action())) {
@@ -90,9 +108,63 @@ final class CommandVictim implements Victim {
     return Optional.of(note);
   }
 
+  /** A prefix or a busy host may take many seconds, which are no part of the fault. */
+  private void dateFromItsEffect(Episode episode) {
+    SeenFaults.ageMillis(episode, target.log())
+        .ifPresent(
+            age ->
+                book.note(
+                    FaultRecords.of(
+                        List.of(
+                            FaultRecord.begun(
+                                episode.index(),
+                                episode.number(),
+                                target.node(),
+                                commands.nowMillis() - age,
+                                System.currentTimeMillis() - age)))));
+  }
+
+  /** Ends some faults in the record at the time at which they were last seen. */
+  private void lapsed(List<FaultRecord> deeds, Map<Effect, Long> lastSeen) {
+    for (FaultRecord deed : deeds) {
+      Long millis = lastSeen.get(commands.effect(deed));
+      if (millis != null && deed.untilMillis() == null) {
+        book.note(FaultRecords.of(List.of(deed.endedAt(millis))));
+        commands.lapsed(deed, target);
+      }
+    }
+  }
+
+  /** Runs the command that ends some faults. */
+  private void undo(Effect effect, Predicate<Effect> which, Map<String, String> more)
+      throws IOException {
+    Map<Effect, Long> expected = seen.take(which);
+    Map<String, String> variables = new HashMap<>(more);
+    variables.putAll(SeenFaults.expecting(expected));
+    try {
+      commands.run(effect.undoCommand(), target, variables, effect.undoTimeout(), () -> {});
+    } catch (StoreCommands.Failed e) {
+      if (e.status != Via.LAPSED || expected.isEmpty()) {
+        throw e;
+      }
+      lapsed(owed(), expected);
+    }
+    undone(which);
+  }
+
+  /** Whether no other fault of a command is in force, on any node. */
+  boolean isAlone(Episode episode) {
+    return book.known().inForce().stream().allMatch(deed -> deed.number() == episode.number());
+  }
+
   @Override
   public void takeUp(Episode episode) {
-    commands.hold(episode.effect().undoCommand(), target);
+    commands.hold(episode.effect().undoCommand(), target, seen);
+    if (confirms(episode)) {
+      owed().stream()
+          .filter(deed -> deed.number() == episode.number() && deed.applied())
+          .forEach(deed -> seen.add(episode.effect(), deed.atMillis()));
+    }
   }
 
   /** Whether the fault's command fails unless it has seen its own effect. */
@@ -111,6 +183,13 @@ final class CommandVictim implements Victim {
    */
   @Override
   public void release(List<Episode> inForce) throws IOException {
+    release(inForce, false);
+  }
+
+  /**
+   * A member may need long to listen again, or another fault's end, so only the last call fails.
+   */
+  private void release(List<Episode> inForce, boolean last) throws IOException {
     for (FaultRecord deed : owed()) {
       Effect effect = commands.effect(deed);
       applied.putIfAbsent(effect.command(), effect);
@@ -126,8 +205,19 @@ final class CommandVictim implements Victim {
             && !(effect.action().kills() ? stopped : held.contains(undo))
             && applied.containsValue(effect)) {
           try {
-            commands.run(undo, target, Map.of(), effect.undoTimeout(), () -> {});
-            undone(other -> other.undoCommand().equals(undo));
+            undo(effect, other -> other.undoCommand().equals(undo), Map.of());
+          } catch (StoreCommands.Failed e) {
+            if (e.status != Via.NOT_UP || !commands.confirms(undo)) {
+              failure = e;
+            } else if (last) {
+              failure =
+                  new IOException(
+                      "store.commands.start has run, but the member does not listen; see "
+                          + target.log(),
+                      e);
+            } else {
+              holding.remove(Action.KILL.verb());
+            }
           } catch (IOException e) {
             failure = e;
           }
@@ -150,8 +240,7 @@ final class CommandVictim implements Victim {
     Optional<Effect> ended = applied.values().stream().filter(over).findFirst();
     if (ended.isPresent() && commands.confirms(Effect.HEAL)) {
       Map<String, String> keep = Map.of(StoreCommands.KEEP, String.join(" ", kept));
-      commands.run(Effect.HEAL, target, keep, ended.get().undoTimeout(), () -> {});
-      undone(over);
+      undo(ended.get(), over, keep);
     }
   }
 
@@ -160,9 +249,9 @@ final class CommandVictim implements Victim {
   public void abandon() throws IOException {
     List<FaultRecord> left = owed();
     try {
-      release(List.of());
+      release(List.of(), true);
     } catch (IOException first) {
-      release(List.of());
+      release(List.of(), true);
     } finally {
       long now = System.currentTimeMillis();
       List<Integer> still = owed().stream().map(FaultRecord::number).toList();
@@ -170,6 +259,10 @@ final class CommandVictim implements Victim {
           FaultRecords.of(
               left.stream()
                   .filter(deed -> !still.contains(deed.number()))
+                  .filter(
+                      deed ->
+                          book.of(deed.number()).getOrDefault(deed.node(), deed).untilMillis()
+                              == null)
                   .map(deed -> deed.endedAt(deed.atMillis() + now - deed.wallMillis()))
                   .toList()));
     }
@@ -182,6 +275,7 @@ final class CommandVictim implements Victim {
   private void endPause() {
     Effect pause = applied.get(Action.PAUSE.verb());
     if (pause != null) {
+      var unused = seen.take(other -> other.action() == Action.PAUSE);
       try {
         commands.run(pause.undoCommand(), target, Map.of(), pause.undoTimeout(), () -> {});
       } catch (IOException e) {

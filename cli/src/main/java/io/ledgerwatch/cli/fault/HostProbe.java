@@ -1,13 +1,11 @@
 package io.ledgerwatch.cli.fault;
 
-import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.plan.Via;
 import io.ledgerwatch.cli.process.Secrets;
-import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.report.Words;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,19 +18,38 @@ import java.util.stream.Stream;
 /**
  * What a member's host says of the built-in faults that it can have. Asking applies none.
  *
- * @param lines its answer: {@code member TEXT}, and {@code lacks NEED TEXT} for each thing it lacks
+ * @param lines its answer: {@code member TEXT}, {@code socket ID} for each on which the server
+ *     listens, and {@code lacks NEED TEXT} for each thing it lacks
  */
 public record HostProbe(String node, Via via, List<String> lines) {
-  private static final int MOST_BYTES = 16 << 10;
   private static final String ANY = "any";
+  private static final String SOCKET = "socket ";
 
   /** Asks the host of each of the plan's endpoints; none if the plan has no prefix. */
   public static List<HostProbe> ofEachMember(Plan plan) {
     Secrets.learn(plan);
     Servers servers = Servers.of(plan.store().settings());
-    return plan.store().via().stream()
-        .flatMap(via -> servers.all().stream().map(server -> ask(via, servers, server)))
-        .toList();
+    List<HostProbe> hosts =
+        plan.store().via().stream()
+            .flatMap(via -> servers.all().stream().map(server -> ask(via, servers, server)))
+            .toList();
+    return hosts.stream().map(host -> host.besides(hosts)).toList();
+  }
+
+  /**
+   * Behind published ports, only this shows that the prefix leads to one server for two members.
+   */
+  private HostProbe besides(List<HostProbe> hosts) {
+    List<String> sockets = after(SOCKET).toList();
+    Stream<String> lacks =
+        hosts.stream()
+            .filter(other -> !other.node.equals(node))
+            .filter(other -> other.after(SOCKET).anyMatch(sockets::contains))
+            .map(
+                other ->
+                    "lacks any a server of its own: store.commands.via leads to the same one for "
+                        + other.node);
+    return new HostProbe(node, via, Stream.concat(lines.stream(), lacks).toList());
   }
 
   /** Refuses a plan with a built-in fault that one of its hosts cannot have. */
@@ -70,12 +87,9 @@ public record HostProbe(String node, Via via, List<String> lines) {
   }
 
   private static HostProbe ask(Via via, Servers servers, Servers.Server server) {
-    Map<String, String> peers =
-        Map.of(StoreCommands.PEERS, String.join(" ", servers.othersThan(server)));
     List<String> lines;
     try {
-      lines =
-          Shell.output(via.script("probe"), server.arguments(), peers, Effect.TIMEOUT, MOST_BYTES);
+      lines = new Hosts(via).ask("probe", servers, server);
     } catch (IOException e) {
       lines = List.of("lacks any a way in: store.commands.via " + e.getMessage());
     }

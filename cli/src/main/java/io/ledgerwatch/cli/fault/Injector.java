@@ -225,6 +225,7 @@ public final class Injector implements AutoCloseable {
         .forEach(node -> probation.look(node, down.contains(node.node().name()), nowMillis));
     supervisor.nodes().stream().filter(this::needsReplacing).forEach(operations::replace);
     operations.report();
+    commands.tellLapses(listener.failed());
   }
 
   /**
@@ -336,6 +337,7 @@ public final class Injector implements AutoCloseable {
   /** Waits for all that was started. */
   void settle() {
     operations.settle();
+    commands.tellLapses(listener.failed());
   }
 
   /** Ends every fault now, for a store that is to stay up. */
@@ -354,6 +356,8 @@ public final class Injector implements AutoCloseable {
     vigils.close();
     probation.close();
     operations.close();
+    commands.endLeases();
+    commands.tellLapses(listener.failed());
   }
 
   private void backUp(Episode restore) {
@@ -405,8 +409,14 @@ public final class Injector implements AutoCloseable {
     return inForce.stream().anyMatch(one -> one.index() == index && one.fault().until() != null);
   }
 
-  /** A fault that had to wait for another's command still lasts as long as planned. */
+  /**
+   * A fault that had to wait for another's command still lasts as long as planned. So does a
+   * built-in one, whose time counts from its effect.
+   */
   private boolean hasLasted(Episode episode) {
+    if (commands.confirms(episode.effect().command()) && operations.isBeginning(episode)) {
+      return false;
+    }
     return operations.heldUp(episode).stream()
         .anyMatch(
             late ->

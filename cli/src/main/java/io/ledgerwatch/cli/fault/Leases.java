@@ -1,6 +1,5 @@
 package io.ledgerwatch.cli.fault;
 
-import io.ledgerwatch.cli.plan.Via;
 import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.wire.Threads;
 import java.time.Duration;
@@ -8,29 +7,31 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Tells each host with a built-in fault in force that the launcher still wants it. */
 final class Leases {
-  private static final Logger LOG = LoggerFactory.getLogger(Leases.class);
-  private static final Duration PERIOD = Via.LEASE.dividedBy(4);
-
-  private final String script;
+  private final Duration period;
 
   /** By member, the commands that will end its faults. A thread renews while the set has any. */
   private final Map<String, Set<String>> held = new HashMap<>();
 
-  Leases(Via via) {
-    script = via.script("renew");
+  Leases(Duration period) {
+    this.period = period;
   }
 
-  synchronized void hold(String undo, StoreCommands.Target target, Map<String, String> variables) {
-    Set<String> undos = held.computeIfAbsent(target.node(), node -> new HashSet<>());
+  /**
+   * Keeps a member's lease until this command has ended its fault.
+   *
+   * @param renewal is given a test of whether it is no longer needed
+   */
+  synchronized void hold(String undo, String node, Consumer<BooleanSupplier> renewal) {
+    Set<String> undos = held.computeIfAbsent(node, same -> new HashSet<>());
     if (undos.add(undo) && undos.size() == 1) {
-      Threads.daemons("lease-" + target.node())
-          .newThread(() -> renew(undos, target, variables))
-          .start();
+      ThreadFactory threads = Threads.daemons("lease-" + node);
+      threads.newThread(() -> renew(() -> isOver(undos), renewal, threads)).start();
     }
   }
 
@@ -48,18 +49,11 @@ final class Leases {
     return undos.isEmpty();
   }
 
+  /** No renewal waits for the last, so they arrive a period apart however slow the prefix is. */
   private void renew(
-      Set<String> undos, StoreCommands.Target target, Map<String, String> variables) {
-    while (!Shell.await(() -> isOver(undos), System.nanoTime() + PERIOD.toNanos())) {
-      Shell.run(script, target.arguments(), variables, target.log(), PERIOD, () -> isOver(undos))
-          .filter(failure -> !isOver(undos))
-          .ifPresent(
-              failure ->
-                  LOG.warn(
-                      "The host of {} may end its fault early: the renewal {}; see {}",
-                      target.node(),
-                      failure,
-                      target.log()));
+      BooleanSupplier over, Consumer<BooleanSupplier> renewal, ThreadFactory threads) {
+    while (!Shell.await(over, System.nanoTime() + period.toNanos())) {
+      threads.newThread(() -> renewal.accept(over)).start();
     }
   }
 }

@@ -267,7 +267,8 @@ final class Operations implements AutoCloseable {
           book.note(
               FaultRecords.of(
                   book.of(episode.number()).values().stream()
-                      .filter(deed -> answers.containsKey(deed.node()))
+                      .filter(
+                          deed -> answers.containsKey(deed.node()) && deed.untilMillis() == null)
                       .map(deed -> deed.endedAt(nowMillis.getAsLong()))
                       .toList()));
         });

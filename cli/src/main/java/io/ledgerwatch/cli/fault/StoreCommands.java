@@ -6,6 +6,7 @@ import io.ledgerwatch.cli.plan.Action;
 import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Servers;
+import io.ledgerwatch.cli.plan.Via;
 import io.ledgerwatch.cli.process.OwingRuns;
 import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.cli.process.ToolLogin;
@@ -21,14 +22,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the plan's {@code [store.commands]}, for all nodes. */
 final class StoreCommands {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreCommands.class);
+
   /** The endpoints from which an isolation cuts the member off. */
   static final String PEERS = "LEDGERWATCH_PEERS";
 
@@ -36,7 +45,8 @@ final class StoreCommands {
   static final String KEEP = "LEDGERWATCH_KEEP";
 
   private final Plan plan;
-  private final Optional<Leases> leases;
+  private final Leases leases = new Leases(Via.LEASE.dividedBy(4));
+  private final Optional<Hosts> hosts;
   private final Map<String, String> scripts;
   private final RunFolder folder;
   private final FaultRecordBook book;
@@ -44,6 +54,9 @@ final class StoreCommands {
 
   /** Tools such as iptables fail when run twice at once. */
   private final Lock turn = new ReentrantLock(true);
+
+  /** A sentence for each fault that has ended before its time, until the launcher takes it. */
+  private final Queue<String> lapses = new ConcurrentLinkedQueue<>();
 
   private volatile boolean stopping;
   private volatile long nowMillis;
@@ -74,7 +87,7 @@ final class StoreCommands {
     this.folder = folder;
     this.book = book;
     note = OwingRuns.of(folder, plan);
-    leases = plan.store().via().map(Leases::new);
+    hosts = plan.store().via().map(Hosts::new);
   }
 
   /** By name, the members of a user's own cluster. */
@@ -111,6 +124,16 @@ final class StoreCommands {
                   .toList()
               : servers.othersThan(member);
       variables.put(PEERS, String.join(" ", peers));
+      if (confirms(effect.command())) {
+        variables.put(
+            "LEDGERWATCH_PEER_HOSTS",
+            String.join(" ", hosts.orElseThrow().addressesOf(peers, servers)));
+      }
+    }
+    if (confirms(effect.command())) {
+      Servers servers = servers();
+      variables.put(
+          "LEDGERWATCH_OTHERS", String.join(" ", servers.othersThan(servers.named(target.node()))));
     }
     return variables;
   }
@@ -121,10 +144,52 @@ final class StoreCommands {
   }
 
   /** Keeps the member's host from ending a fault by itself, until this command has ended it. */
-  void hold(String undo, Target target) {
-    leases
-        .filter(any -> plan.store().isBuiltIn(undo) && !stopping)
-        .ifPresent(all -> all.hold(undo, target, variables(target)));
+  void hold(String undo, Target target, SeenFaults seen) {
+    if (confirms(undo)) {
+      leases.hold(undo, target.node(), over -> renew(target, seen, over));
+    }
+  }
+
+  /** The step that ends a fault tells whether it has lasted. A renewal only tells for how long. */
+  private void renew(Target target, SeenFaults seen, BooleanSupplier over) {
+    Map<Effect, Long> faults = seen.all();
+    long askedMillis = nowMillis;
+    Map<String, String> all = variables(target);
+    all.putAll(SeenFaults.expecting(faults));
+    String script = plan.store().via().orElseThrow().script("renew");
+    Optional<Shell.Failure> failure =
+        Shell.attempt(script, target.arguments(), all, target.log(), plan.longestCommand(), over);
+    if (failure.isEmpty()) {
+      seen.seenAgain(faults, askedMillis);
+    } else if (failure.get().status() != Via.LAPSED && !over.getAsBoolean()) {
+      LOG.warn(
+          "The host of {} may end its fault early: the renewal {}; see {}",
+          target.node(),
+          failure.get().text(),
+          target.log());
+    }
+  }
+
+  /** Leaves to the hosts whatever could not be ended. */
+  void endLeases() {
+    leases.releaseAll();
+  }
+
+  /** Says that a fault was found to be over before anything had ended it. */
+  void lapsed(FaultRecord deed, Target target) {
+    lapses.add(
+        FaultObligations.sentence(
+            deed.fault(),
+            plan.faults().get(deed.fault()),
+            "in force for all of its time",
+            "on %s, it was found to be over already; see %s"
+                .formatted(target.node(), target.log())));
+  }
+
+  void tellLapses(Consumer<String> listener) {
+    for (String lapse = lapses.poll(); lapse != null; lapse = lapses.poll()) {
+      listener.accept(lapse);
+    }
   }
 
   /** A node that the run started. */
@@ -158,7 +223,7 @@ final class StoreCommands {
   }
 
   void paid(String undo, Target target) {
-    leases.ifPresent(all -> all.release(undo, target.node()));
+    leases.release(undo, target.node());
     note.paid(target.node(), undo);
   }
 
@@ -174,7 +239,6 @@ final class StoreCommands {
   /** From now on faults are only ended. */
   void stop() {
     stopping = true;
-    leases.ifPresent(Leases::releaseAll);
   }
 
   void requireGoingOn() {
@@ -230,6 +294,8 @@ final class StoreCommands {
     Map<String, String> all = new HashMap<>(target.variables().get());
     all.put("LEDGERWATCH_RUN", folder.root().toString());
     all.put("LEDGERWATCH_NODE", target.node());
+    // Runs on two machines may have the same folder, and a run's folder may be moved.
+    hosts.ifPresent(any -> all.put("LEDGERWATCH_OWNER", note.id()));
     return all;
   }
 }

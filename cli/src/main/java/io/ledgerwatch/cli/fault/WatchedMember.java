@@ -86,7 +86,14 @@ final class WatchedMember implements Victim {
     } else if (silences) {
       applyUntilSilent(episode);
     } else {
-      return commands.apply(episode);
+      Optional<String> note = commands.apply(episode);
+      if (note.equals(Optional.of(CommandVictim.IDLE))
+          && commands.isAlone(episode)
+          && store.leader(Servers.setOf(name)).equals(Optional.of(name))) {
+        throw new IOException(
+            "the firewall met no packet between the leader and the members that it was to lose, so they reach each other in another way");
+      }
+      return note;
     }
     return Optional.of("");
   }

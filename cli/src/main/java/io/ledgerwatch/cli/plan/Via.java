@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -44,11 +45,37 @@ public record Via(
   /** The status of a bridge or a ring that is in force, and has had no packet to drop. */
   public static final int NO_TRAFFIC = 75;
 
+  /**
+   * The status of a step that has run {@code start}, after which the member does not listen yet.
+   */
+  public static final int NOT_UP = 76;
+
+  /**
+   * The status of a step that has done its work, and found an expected fault no longer in force.
+   */
+  public static final int LAPSED = 77;
+
   private static final String VIA = "via";
   private static final String START = "start";
   private static final int LAST_PORT = 65_535;
+  private static final String ENDPOINTS = resource("endpoints.sh");
+  private static final String SENDER = ENDPOINTS + resource("send.sh");
   private static final String PROGRAM =
-      "delayer=" + Words.argument(resource("delayer.pl")) + "\n" + resource("host.sh");
+      "no_traffic=%d not_up=%d lapsed=%d delayer=%s\n"
+              .formatted(NO_TRAFFIC, NOT_UP, LAPSED, Words.argument(resource("delayer.pl")))
+          + ENDPOINTS
+          + Stream.of(
+                  "base",
+                  "processes",
+                  "member",
+                  "needs",
+                  "lease",
+                  "signals",
+                  "firewall",
+                  "disk",
+                  "steps")
+              .map(part -> resource(part + ".sh"))
+              .collect(Collectors.joining());
 
   /**
    * A built-in fault.
@@ -188,20 +215,16 @@ public record Via(
                 port == 0 ? "" : port,
                 ports,
                 LEASE.toSeconds());
-    return """
-        quoted() { printf "'%%s'" "$(printf %%s "$1" | sed "s/'/'\\\\\\\\''/g")"; }
-        settings="endpoint=$(quoted "$1") number=$(quoted "$2") run=$(quoted "${LEDGERWATCH_RUN:-}")"
-        settings="$settings peers=$(quoted "${LEDGERWATCH_PEERS:-}") file=$(quoted "${LEDGERWATCH_FILE:-}")"
-        settings="$settings millis=$(quoted "${LEDGERWATCH_MILLIS:-}") keep=$(quoted "${LEDGERWATCH_KEEP:-}")"
-        printf 'program=%%s\\nexec sh -c "$program" ledgerwatch %s "$program" </dev/null\\n' \\
-          "$(quoted "$settings
-        "%s)" | %s sh
-        """
-        .formatted(step, Words.argument(fixed + PROGRAM), prefix);
+    // The steps that end a fault have the host's notes, and must not wait for a name server.
+    boolean locates =
+        List.of("probe", "sweep").contains(step)
+            || STEPS.stream().anyMatch(one -> one.command.equals(step));
+    return "(step=%s locates=%s program=%s\n%s) | %s sh\n"
+        .formatted(step, locates, Words.argument(fixed + PROGRAM), SENDER, prefix);
   }
 
   private static String resource(String name) {
-    try (InputStream in = Objects.requireNonNull(Via.class.getResourceAsStream(name))) {
+    try (InputStream in = Objects.requireNonNull(Via.class.getResourceAsStream("host/" + name))) {
       return new String(in.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -85,7 +85,7 @@ public final class Shell {
    * Runs a user's script for its output, and gives the last whole lines of that, less the run's
    * secrets.
    *
-   * @throws IOException that says how it failed
+   * @throws IOException that says how it failed, and quotes its last line
    */
   public static List<String> output(
       String script,
@@ -96,11 +96,25 @@ public final class Shell {
       int mostBytes)
       throws IOException {
     Secrets.learn(run);
-    return output(script, arguments, variables, limit, mostBytes);
+    Output output = output(script, arguments, variables, limit, mostBytes);
+    List<String> lines = output.lines;
+    if (output.failure.isPresent()) {
+      throw new IOException(
+          output.failure.get()
+              + (lines.isEmpty() ? "" : " (\"%.200s\")".formatted(lines.get(lines.size() - 1))));
+    }
+    return lines;
   }
 
-  /** The same, less the secrets that this process knows already. */
-  public static List<String> output(
+  /**
+   * What a script printed, which may hold a secret that it fetched by itself.
+   *
+   * @param failure says how it failed, if it did, with none of those lines
+   */
+  public record Output(List<String> lines, Optional<String> failure) {}
+
+  /** Runs a user's script for its last lines, less the secrets that this process knows already. */
+  public static Output output(
       String script,
       List<String> arguments,
       Map<String, String> variables,
@@ -112,13 +126,9 @@ public final class Shell {
     Process process = builder.start();
     OutputEnd end = new OutputEnd(process.getInputStream(), mostBytes);
     OptionalInt status = statusOf(process, limit, () -> false);
-    List<String> lines = end.lines();
-    if (status.orElse(-1) != 0) {
-      throw new IOException(
-          failureOf(status, limit, false)
-              + (lines.isEmpty() ? "" : " (\"%.200s\")".formatted(lines.get(lines.size() - 1))));
-    }
-    return lines;
+    return new Output(
+        end.lines(),
+        status.orElse(-1) == 0 ? Optional.empty() : Optional.of(failureOf(status, limit, false)));
   }
 
   private static String failureOf(OptionalInt status, Duration limit, boolean cutShort) {

@@ -694,7 +694,7 @@ class InjectorTest {
         faults = [{target='member-1',%s}]
         [store]
         kind = 'etcd'
-        endpoints = ['a:1', 'b:1', 'c:1']
+        endpoints = ['127.0.0.1:1', '127.0.0.2:1', '127.0.0.3:1']
         host.data = '/data'
         commands.start = 'true'
         commands.via = '''echo $(sed -n 's/^exec .* ledgerwatch \\([a-z-]*\\) .*/\\1/p') $LEDGERWATCH_KEEP; %s; :'''
@@ -739,6 +739,73 @@ class InjectorTest {
 
     assertThat(failed).isEmpty();
     assertThat(reported.get(0).text()).contains("it sent nothing over the links that were cut");
+  }
+
+  @Test
+  void aBridgeThatMeetsNoPacketOfTheLeaderHasFailed() throws IOException {
+    leader = "member-1";
+    String idle = "[ -z \"$LEDGERWATCH_FAULT\" ] || exit " + Via.NO_TRAFFIC;
+    try (Injector injector = onHosts(idle, "at='1s', action='isolate', shape='bridge'")) {
+      advance(injector, 1000);
+    }
+
+    assertThat(failed).singleElement().asString().contains("reach each other in another way");
+    assertThat(reported).isEmpty();
+  }
+
+  @Test
+  void aBuiltInFaultCountsFromItsEffectAndThenLastsAsPlanned() throws IOException {
+    String slowPrefix =
+        "until [ -e $LEDGERWATCH_RUN/go ]; do sleep 0.01; done; echo fault $LEDGERWATCH_FAULT has been in force for 500 ms";
+    try (Injector injector = onHosts(slowPrefix, "at='1s', action='partition', for='2s'")) {
+      injector.advance(1000, "", true);
+      await().until(() -> !book.known().inForce().isEmpty());
+      injector.advance(9000, "", true);
+      Files.createFile(dir.resolve("go"));
+      injector.settle();
+      advance(injector, 10_499);
+      assertThat(injector.down()).containsExactly("member-1");
+      advance(injector, 10_500);
+    }
+
+    assertThat(reported)
+        .last()
+        .extracting(AppliedFault::atMillis, AppliedFault::untilMillis)
+        .containsExactly(8500L, 10_500L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {", for='60s'", ""})
+  void aFaultThatItsHostFindsOverAlreadyBarsAPassAndEndsWhenItWasLastSeen(String length)
+      throws IOException {
+    String lapsed = "[ \"$LEDGERWATCH_EXPECTED\" != partition ] || exit " + Via.LAPSED;
+    try (Injector injector = onHosts(lapsed, "at='1s', action='partition'" + length)) {
+      advance(injector, 1000);
+      advance(injector, 61_000);
+    }
+
+    assertThat(failed).singleElement().asString().contains("not in force for all of its time");
+    assertThat(reported).last().extracting(AppliedFault::untilMillis).isEqualTo(1000L);
+    assertThat(book.known().inForce()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMemberThatIsSlowToListenAgainHasUntilTheRunsEnd(boolean comesUp) throws IOException {
+    String down =
+        "if [ $LEDGERWATCH_FAULT ]; then STOP; elif [ -e $LEDGERWATCH_RUN/member-1.silent ]; then exit %d; fi"
+            .formatted(Via.NOT_UP);
+    try (Injector injector = onHosts(down, "at='1s', action='kill', for='1s'")) {
+      advance(injector, 1000);
+      advance(injector, 2000);
+      assertThat(failed).isEmpty();
+      if (comesUp) {
+        Files.delete(dir.resolve("member-1.silent"));
+      }
+    }
+
+    assertThat(failed).hasSize(comesUp ? 0 : 1).allMatch(text -> text.contains("does not listen"));
+    assertThat(book.known().inForce()).hasSameSizeAs(failed);
   }
 
   @Test

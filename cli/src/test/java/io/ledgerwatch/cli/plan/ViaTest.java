@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ledgerwatch.cli.fault.HostProbe;
+import io.ledgerwatch.cli.fault.Hosts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -11,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ViaTest {
   private static Plan plan(String prefix, String more) {
     String text =
-        "store.kind='etcd'\nstore.endpoints=['a:1','b:1','c:1']\nstore.commands.via='%s'\n%s";
+        "store.kind='etcd'\nstore.endpoints=['127.0.0.1:1','127.0.0.2:1','127.0.0.3:1']\nstore.commands.via='%s'\n%s";
     return PlanFile.of("plan", text.formatted(prefix, more.replace(';', '\n'))).plan();
   }
 
@@ -63,5 +69,37 @@ class ViaTest {
     assertThatThrownBy(() -> HostProbe.check(plan))
         .isInstanceOf(UsageException.class)
         .hasMessageContainingAll("member-2", cause);
+  }
+
+  @Test
+  void whatAFailingPrefixPrintsGoesOnlyToAPrivateFile() throws IOException {
+    Plan plan = plan("echo token $((6 * 7 * 1001)); exit 9; :", "");
+
+    String lack = HostProbe.ofEachMember(plan).get(0).summary().get(0);
+
+    assertThat(lack).contains("status 9").doesNotContain("token");
+    Path log = Path.of(lack.substring(lack.indexOf("see ") + 4));
+    assertThat(log).hasContent("token 42042");
+    assertThat(Files.getPosixFilePermissions(log)).allMatch(one -> one.name().startsWith("OWNER"));
+  }
+
+  @Test
+  void aPrefixThatLeadsToOneServerForEveryMemberIsRefused() {
+    Plan plan =
+        plan(
+            "echo member etcd; echo socket boot 7; :",
+            "faults=[{at='1s',action='pause',target='member-2'}]");
+
+    assertThatThrownBy(() -> HostProbe.check(plan))
+        .hasMessageContaining("the same one for member-1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "test $2 != 2 -a, 1"})
+  void aSweepVouchesOnlyForTheHostsThatItHasSeen(String prefix, int doubts) {
+    List<String> said = new ArrayList<>();
+
+    assertThat(Hosts.sweep(plan(prefix, "").store(), said::add)).isEqualTo(doubts == 0);
+    assertThat(said).hasSize(doubts).allMatch(line -> line.contains("in force on member-2"));
   }
 }
