@@ -4,7 +4,7 @@
 
 **Cause.** The draw left out only the keys that a plan sets, and asked only some of the checks that `run` makes. Those checks let the bundled statements through beside a setup.
 
-**Fix.** With a setup, a campaign draws only the skew and the server's settings, unless `draw` names more. The bundled statements that are not routine are refused there, as the manual said. The kind of a team's own cluster is not drawn. Row security is refused beside checks. Every candidate that changes a key goes through all of `run`'s checks that need no connection, together with those already drawn.
+**Fix.** With a setup, a campaign draws only the skew and the server's settings, unless `draw` names more. The bundled statements that are not routine are refused there, as the manual said. The kind of cluster is not drawn on a team's own, or under a plan's checks or its command `ready`. Row security is refused beside checks. Every candidate that changes a key goes through all of `run`'s checks that need no connection, together with those already drawn.
 
 **Rejected.** Mending the one `ORDER BY` of `whole-rows` would leave the other statements, which also count on a numeric `id`.
 

@@ -6,6 +6,6 @@
 
 **Fix.** The old faults are ended before anything asks the store. The store then gets `pass.max_pause` to answer, since its members have only just started.
 
-**Test.** `HuntIT`.
+**Test.** `SavedFindingsTest` shows the order of the steps. The wait for the store has no test of its own.
 
 **Cost.** A resumed campaign whose store stays down is refused that much later.

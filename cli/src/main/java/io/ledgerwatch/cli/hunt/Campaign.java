@@ -154,6 +154,12 @@ public final class Campaign {
       out.tell(page);
       return failed ? 1 : page.exitStatus();
     } catch (ExecutionException | IOException e) {
+      if (!out.held().isInPlace()) {
+        System.err.printf(
+            "stopped: the folder %s was moved or deleted. In a moved one, --resume goes on.%n",
+            out.held().name());
+        return failed ? 1 : ExitStatus.INCONCLUSIVE;
+      }
       if (!failed) {
         throw e;
       }

@@ -33,7 +33,7 @@ public final class CampaignParts {
   private final Map<Path, Charter> charters = new LinkedHashMap<>();
   private final Charter first;
 
-  /** Parts that began, and whose charter was never written or is lost. */
+  /** Parts that began, and whose charter was never written, or is lost or damaged. */
   private final List<Path> nameless = new ArrayList<>();
 
   private List<Run<?>> merged = List.of();
@@ -45,9 +45,15 @@ public final class CampaignParts {
 
   /** A folder that is absent or empty is a part that never arrived. */
   public CampaignParts(List<Path> dirs) throws IOException {
+    List<UsageException> damage = new ArrayList<>();
     for (Path dir : dirs) {
       if (Files.exists(dir.resolve(Charter.FILE))) {
-        charters.put(dir, Charter.read(dir));
+        try {
+          charters.put(dir, Charter.read(dir));
+        } catch (UsageException damaged) {
+          damage.add(damaged);
+          nameless.add(dir);
+        }
       } else if (Stream.of(OutFolder.LOCK, CampaignFolder.RESULTS)
           .anyMatch(name -> Files.exists(dir.resolve(name)))) {
         nameless.add(dir);
@@ -56,6 +62,10 @@ public final class CampaignParts {
         throw new UsageException(dir + " is no part of a campaign: it has no " + Charter.FILE);
       }
     }
+    if (charters.isEmpty()) {
+      throw damage.get(0);
+    }
+    damage.forEach(each -> System.err.println(each.getMessage()));
     Map.Entry<Path, Charter> model = charters.entrySet().iterator().next();
     first = model.getValue();
     charters.forEach(

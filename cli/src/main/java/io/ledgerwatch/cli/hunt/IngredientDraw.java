@@ -3,6 +3,7 @@ package io.ledgerwatch.cli.hunt;
 import io.ledgerwatch.api.Ingredient.Kind;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.launch.Preflight;
+import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.plan.IngredientDefinition;
 import io.ledgerwatch.cli.plan.Ingredients;
 import io.ledgerwatch.cli.plan.Plan;
@@ -333,11 +334,13 @@ final class IngredientDraw {
     if (one.group().equals(CLUSTER) && !base.store().endpoints().isEmpty()) {
       return Optional.of("your own cluster is of the kind that the plan gives");
     }
-    if (base.store().hasSetup()
-        && bearsOnALedger(one)
-        && (draw == null || !draw.contains(one.name()))) {
-      return Optional.of(
-          "it would change what the plan's setup counts on, so it is drawn only if ingredients.draw names it");
+    if (draw == null || !draw.contains(one.name())) {
+      Optional<String> code = ownCodeUnder(one);
+      if (code.isPresent()) {
+        return Optional.of(
+            "it may change what is taken for granted by the plan's %s, so it is drawn only if ingredients.draw names it"
+                .formatted(code.get()));
+      }
     }
     for (String key : one.needs().keySet()) {
       if (one.kind() == Kind.SETTING && file.sets(key)) {
@@ -353,14 +356,26 @@ final class IngredientDraw {
   }
 
   /**
-   * A team's code is right only at its own isolation level, on its own kind of cluster and for the
-   * operations that it has. A setting that clashes with some shapes may clash with its tables.
+   * The team's own code whose conditions a setting would change. A ledger is right only at its own
+   * isolation level, on its own kind of cluster and for the operations that it has, and a setting
+   * that clashes with some shapes may clash with its tables.
    */
-  private static boolean bearsOnALedger(IngredientDefinition one) {
-    return one.kind() == Kind.SETTING
-        && (!one.neverWith().isEmpty()
-            || one.needs().keySet().stream()
-                .anyMatch(key -> !key.startsWith("store.settings.") && !key.equals("load.skew")));
+  private Optional<String> ownCodeUnder(IngredientDefinition one) {
+    if (one.kind() != Kind.SETTING) {
+      return Optional.empty();
+    }
+    Set<String> keys = one.needs().keySet();
+    boolean onlyTunes =
+        one.neverWith().isEmpty()
+            && keys.stream()
+                .allMatch(key -> key.startsWith("store.settings.") || key.equals("load.skew"));
+    if (base.store().hasSetup() && !onlyTunes) {
+      return Optional.of("setup");
+    }
+    // These may ask the members about their replication.
+    boolean asksTheCluster = !base.checks().isEmpty() || base.question(Effect.READY).isPresent();
+    return Optional.of("checks or its command ready")
+        .filter(any -> asksTheCluster && one.group().equals(CLUSTER));
   }
 
   /** Why {@code run} would refuse the plan with this one more, or {@code never} forbids it. */

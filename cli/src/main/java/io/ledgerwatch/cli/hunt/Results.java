@@ -4,7 +4,6 @@ import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.report.ReportJson;
 import io.ledgerwatch.report.view.RunResult;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MappingIterator;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -33,7 +33,7 @@ public final class Results {
   private Results() {}
 
   public static <T> List<T> read(Path file, Class<T> line) {
-    List<T> results = lines(file, line, false);
+    List<T> results = lines(file, line);
     if (results.isEmpty()) {
       throw new UsageException(file + ": holds no results");
     }
@@ -42,7 +42,7 @@ public final class Results {
 
   /** None if the campaign ended before its first run did. */
   public static List<RunResult> ofCampaign(Path file) {
-    return lines(file, RunResult.class, false);
+    return lines(file, RunResult.class);
   }
 
   /**
@@ -59,37 +59,44 @@ public final class Results {
     return lines.get(lines.size() - 1).path(CAMPAIGN).stringValueOpt();
   }
 
-  /** Those of a campaign that may have had no run yet, or been killed while it wrote a line. */
+  /**
+   * Those of a campaign that may have had no run yet. A line that was torn is left out, so its run
+   * counts as one whose line is lost.
+   */
   static <T> List<T> soFar(Path file, Class<T> line) {
-    return Files.exists(file) ? lines(file, line, true) : List.of();
+    if (Files.notExists(file)) {
+      return List.of();
+    }
+    try {
+      return new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+          .lines()
+          .flatMap(text -> whole(text).stream())
+          .map(fields -> STORED.treeToValue(fields, line))
+          .toList();
+    } catch (IOException | JacksonException e) {
+      throw new UsageException(
+          file + ": cannot be read as a campaign's results: " + e.getMessage(), e);
+    }
   }
 
-  private static <T> List<T> lines(Path file, Class<T> type, boolean mayBeTorn) {
+  private static Optional<JsonNode> whole(String line) {
+    try {
+      return Optional.of(ReportJson.MAPPER.readTree(line)).filter(JsonNode::isObject);
+    } catch (JacksonException torn) {
+      return Optional.empty();
+    }
+  }
+
+  private static <T> List<T> lines(Path file, Class<T> type) {
     List<T> results = new ArrayList<>();
     try (MappingIterator<ObjectNode> lines =
         ReportJson.MAPPER.readerFor(ObjectNode.class).readValues(file)) {
       lines.forEachRemaining(line -> results.add(STORED.treeToValue(line, type)));
     } catch (JacksonException e) {
-      if (mayBeTorn && e.getLocation() != null && e.getLocation().getLineNr() == lastLine(file)) {
-        return results;
-      }
       String place = e instanceof JacksonIOException ? "" : ":" + (results.size() + 1);
       throw new UsageException(
           file + place + ": cannot be read as a campaign's results: " + e.getOriginalMessage(), e);
     }
     return results;
-  }
-
-  /** The number of the line that has no end. */
-  private static long lastLine(Path file) {
-    try {
-      return 1
-          + Files.readString(file, StandardCharsets.ISO_8859_1)
-              .chars()
-              .filter(c -> c == '\n')
-              .count();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

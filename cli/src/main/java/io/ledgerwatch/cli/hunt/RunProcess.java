@@ -14,6 +14,7 @@ import io.ledgerwatch.cli.process.WarmJvm;
 import io.ledgerwatch.cli.process.WarmJvms;
 import io.ledgerwatch.report.Report;
 import java.io.IOException;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -142,8 +143,13 @@ public record RunProcess(HeldFolder parent, String name, Plan plan) {
   SavedRun settle() throws IOException {
     Path dir = parent.place().resolve(name);
     RunFolder run = new RunFolder(dir);
-    if (Files.exists(run.running())) {
-      var unused = Reaper.reapUnlessInUse(run);
+    try {
+      if (Files.exists(run.running())) {
+        var unused = Reaper.reapUnlessInUse(run);
+      }
+    } catch (IOException | OverlappingFileLockException e) {
+      // What it has found counts all the same.
+      System.err.println(name + " may have left a node or a disk behind: " + e);
     }
     new SavedRun(dir).completeIn(dir);
     return new SavedRun(dir);

@@ -44,6 +44,38 @@ class NotedFaultsTest {
   }
 
   @Test
+  void anUndoIsGivenNoProcessOrFolderThatIsAnothersByNow(@TempDir Path dir) throws IOException {
+    String plan =
+        "store = {kind = 'etcd', endpoints = ['a:1'], commands.heal = 'echo $LEDGERWATCH_PID $LEDGERWATCH_DATA >$LOG'}";
+    RunFolder folder = new RunFolder(dir.resolve("run"));
+    Path log = dir.resolve("log");
+    String pid = Long.toString(ProcessHandle.current().pid());
+    OwingRuns.Note note = OwingRuns.of(folder, PlanFile.of("plan", plan).plan());
+    note.owe(
+        new OwingRuns.Undo(
+            "log-1",
+            "heal",
+            List.of(),
+            Map.of(
+                "LOG",
+                log + "",
+                "LEDGERWATCH_PID",
+                pid,
+                "LEDGERWATCH_DATA",
+                folder.data("log-1") + "")));
+    Files.createDirectories(folder.state());
+    Files.writeString(folder.plan(), plan);
+    Files.writeString(folder.idFile(), "another run");
+
+    assertThat(NotedFaults.end(note.reread().orElseThrow(), Map.of(), said::add)).isTrue();
+    assertThat(log)
+        .content()
+        .doesNotStartWith(pid + " ")
+        .doesNotContain(folder.root() + "/")
+        .contains("log-1");
+  }
+
+  @Test
   void anEarlierReleasesNoteCanOnlyWarn() throws IOException {
     String json =
         """

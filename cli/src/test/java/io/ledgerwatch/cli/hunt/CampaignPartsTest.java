@@ -235,8 +235,20 @@ class CampaignPartsTest {
     assertThat(collect(part("1/2", "fail", "pass"), stillborn)).isOne();
 
     Path red = part("2/2", "pass", "fail");
+    Files.writeString(red.resolve("campaign.json"), "{\"se");
+    assertThat(collect(part("1/2", "pass", "pass"), red)).isOne();
     Files.delete(red.resolve("campaign.json"));
     assertThat(collect(part("1/2", "pass", "pass"), red)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"pass, 3", "fail, 1"})
+  void aTornLineHidesNoneAfterIt(String last, int status) throws IOException {
+    Path torn = part(PLAN, "1/1", Charter.Stage.STOPPED, "pass", last);
+    Path file = torn.resolve("results.jsonl");
+    Files.writeString(file, Files.readString(file).replaceFirst("seed-11.*", ""));
+
+    assertThat(collect(torn)).isEqualTo(status);
   }
 
   @ParameterizedTest

@@ -9,10 +9,15 @@ import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.Program;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
+import io.ledgerwatch.report.Objectives;
 import io.ledgerwatch.report.Report;
+import io.ledgerwatch.report.ReportJson;
+import io.ledgerwatch.report.Reporter;
 import io.ledgerwatch.report.view.RunResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -174,6 +179,35 @@ class HuntIT {
     Program campaign = Program.run(dir, "campaign plan.toml --seeds 1 --out night");
     assertThat(campaign.status()).as(campaign.errors()).isEqualTo(1);
     assertThat(campaign.errors()).contains("could not go on");
+  }
+
+  /** The folder of seed 2 stands in for a run that ends with no verdict as the signal comes. */
+  @Test
+  void aCampaignThatIsToldToStopDoesNotFailForARunWithNoVerdict() throws Exception {
+    Files.writeString(
+        dir.resolve("plan.toml"), "duration = '10m'\nload = {workers = 4, rate = 100}");
+    try (Program campaign =
+        Program.start(dir, "campaign plan.toml --seeds 1..2 --jobs 1 --out night")) {
+      await()
+          .atMost(Program.PATIENCE)
+          .until(() -> Files.exists(dir.resolve("night/seed-1/nodes.json")));
+      Reporter.Setup setup =
+          new Reporter.Setup(
+              PlanFile.quick().plan().toTree(),
+              Duration.ofSeconds(9),
+              1,
+              List.of("primary"),
+              Objectives.NONE);
+      ReportJson.MAPPER.writeValue(
+          Files.createDirectory(dir.resolve("night/seed-2")).resolve(Report.FILE),
+          new Reporter(setup, InstantSource.system(), List.of())
+              .finish(List.of(new Reason(ReasonCode.HISTORY_LOST, "It ended so."))));
+      campaign.process().destroy();
+      assertThat(campaign.status()).as(campaign.errors()).isEqualTo(3);
+    }
+    assertThat(Results.ofCampaign(dir.resolve("night/results.jsonl")))
+        .map(RunResult::name)
+        .contains("seed-2");
   }
 
   @Test

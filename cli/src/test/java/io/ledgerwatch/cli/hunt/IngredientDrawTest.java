@@ -175,6 +175,15 @@ class IngredientDrawTest {
   }
 
   @Test
+  void theKindOfClusterIsNotDrawnUnderThePlansOwnQuestion() {
+    PlanFile file = PlanFile.of("plan", "store.kind = 'mariadb'\ningredients.draw = ['all']");
+
+    assertThat(new IngredientDraw(file.set("store.commands.ready=wsrep-is-synced")).names())
+        .contains("even-load")
+        .doesNotContain("galera", "semi-sync");
+  }
+
+  @Test
   void whatARunWouldRefuseIsNotDrawn() {
     PlanFile file =
         BASE.set(

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
+import io.ledgerwatch.cli.trial.CampaignCommand;
 import io.ledgerwatch.cli.trial.CollectCommand;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.ReportJson;
 import io.ledgerwatch.report.view.CampaignProgress;
 import io.ledgerwatch.report.view.RunResult;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -112,6 +116,29 @@ class SavedFindingsTest {
     assertThatThrownBy(seed::execute).hasMessageContaining("was moved");
     assertThat(night.toFile().list()).containsExactly("seed-1");
     assertThat(tonights).isEmptyDirectory();
+  }
+
+  /** Nothing listens at the endpoint, as if the dead run had killed every member. */
+  @Test
+  void theOldRunsAreTakenUpBeforeTheStoreIsAsked() throws IOException {
+    try (Socket bound = new Socket()) {
+      bound.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      Path file = dir.resolve("plan.toml");
+      Files.writeString(
+          file,
+          "load = {workers = 4, rate = 100}\nstore = {kind = 'mongodb', endpoints = ['127.0.0.1:%d']}"
+              .formatted(bound.getLocalPort()));
+      Charter charter =
+          Charter.of(CHARTER.seeds(), PlanFile.read(file).plan(), Set.of(), List.of());
+      new CampaignFolder(night).show(charter, List.of(), List.of());
+      PathUtils.cleanDirectory(run);
+      CampaignCommand resume =
+          CommandLine.populateCommand(
+              new CampaignCommand(), file + "", "--seeds=1", "--resume", "--out=" + night);
+
+      assertThatThrownBy(resume::call).hasMessageContaining("MongoDB");
+      assertThat(run).doesNotExist();
+    }
   }
 
   private void requireReported(Path folder) throws IOException {
