@@ -8,6 +8,7 @@ import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.fault.FaultObligations;
 import io.ledgerwatch.cli.fault.FaultRecordBook;
 import io.ledgerwatch.cli.fleet.OneRun;
+import io.ledgerwatch.cli.node.Identity;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.Survivors;
 import io.ledgerwatch.cli.node.WorkerFiles;
@@ -23,6 +24,7 @@ import io.ledgerwatch.harness.facts.Outages;
 import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Saved;
 import io.ledgerwatch.hosted.Strike;
+import io.ledgerwatch.report.Coverage;
 import io.ledgerwatch.report.LostPayments;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Reporter;
@@ -37,10 +39,13 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -50,9 +55,19 @@ public final class Collector {
   private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
 
   /** What counts of each host's report. Those of a large fleet do not fit in memory together. */
-  private record Word(RunFolder folder, boolean ended, long elapsedMillis, List<Reason> reasons) {
+  private record Word(
+      RunFolder folder,
+      boolean ended,
+      long elapsedMillis,
+      List<Reason> reasons,
+      List<Coverage.IngredientUse> uses) {
     static Word of(RunFolder folder, Report report) {
-      return new Word(folder, report.ended(), report.progress().elapsedMillis(), report.reasons());
+      return new Word(
+          folder,
+          report.ended(),
+          report.progress().elapsedMillis(),
+          report.reasons(),
+          report.coverage().ingredients());
     }
 
     boolean failed() {
@@ -63,9 +78,9 @@ public final class Collector {
   private Collector() {}
 
   public static Report collect(List<Path> hostDirs, Path dir, View view) throws IOException {
-    List<RunFolder> folders = hostDirs.stream().map(RunFolder::new).toList();
+    List<String> leftOut = new ArrayList<>();
+    List<RunFolder> folders = ofOneRun(hostDirs.stream().map(RunFolder::new).toList(), leftOut);
     Plan plan = samePlan(folders);
-    OneRun.require(folders, Collector::readReport);
     List<Word> reports =
         folders.parallelStream()
             .flatMap(folder -> readReport(folder).map(report -> Word.of(folder, report)).stream())
@@ -88,19 +103,23 @@ public final class Collector {
             Topology.of(plan).nodes().size(),
             fullest.map(report -> List.copyOf(report.verifiedThrough().keySet())).orElse(List.of()),
             plan.objectives());
+    ReportFiles files = new ReportFiles(dir);
+    // A disk that fills must not be left with a report that has no verdict yet.
     View lastOnly =
         report -> {
           if (report.ended()) {
+            files.show(report);
             view.show(report);
           }
         };
-    ReportFiles files = new ReportFiles(dir);
-    Reporter reporter = new Reporter(setup, InstantSource.system(), List.of(files, lastOnly));
+    Reporter reporter = new Reporter(setup, InstantSource.system(), List.of(lastOnly));
+    leftOut.forEach(reporter::warn);
     reports.stream()
         .map(Word::folder)
         .filter(folder -> !latest.equals(Optional.of(folder)))
         .forEach(folder -> readReport(folder).ifPresent(reporter::addWhatItSaw));
     fullest.ifPresent(reporter::resume);
+    fullest.ifPresent(one -> reporter.coverage(withUsesOfAll(one.coverage(), reports)));
     state.ifPresent(reporter::state);
     saved
         .filter(all -> all.facts().clock().recent() != null)
@@ -159,6 +178,71 @@ public final class Collector {
     Report report = new RunVerdict(plan, folders, dues, clock, finished).give(reporter, objections);
     saved.ifPresent(all -> evidence.write(findings, all::evidence));
     return RunVerdict.requireWritten(report, files);
+  }
+
+  /**
+   * The folders that count. One that took no part in the run, or is damaged, may be all that there
+   * is of a later night, and so is refused beside a pass. It must not hide a violation, though.
+   *
+   * @param leftOut gets a sentence for each of the others
+   */
+  private static List<RunFolder> ofOneRun(List<RunFolder> named, List<String> leftOut) {
+    try {
+      return requireOneRun(named);
+    } catch (UsageException refusal) {
+      RunFolder failed =
+          named.stream()
+              .filter(one -> objection(List.of(one)).isEmpty())
+              .filter(one -> new SavedRun(one.root()).hasAFinding())
+              .findFirst()
+              .orElseThrow(() -> refusal);
+      List<RunFolder> kept = new ArrayList<>();
+      for (RunFolder folder : named) {
+        Optional<String> why = objection(List.of(failed, folder));
+        if (why.isEmpty()) {
+          kept.add(folder);
+        } else if (objection(List.of(folder)).isEmpty()
+            && Identity.read(folder).isPresent()
+            && !Identity.read(folder).equals(Identity.read(failed))) {
+          throw refusal;
+        } else {
+          leftOut.add("The folder %s is left out: %s.".formatted(folder.root(), why.get()));
+        }
+      }
+      return kept;
+    }
+  }
+
+  private static List<RunFolder> requireOneRun(List<RunFolder> folders) {
+    var unused = samePlan(folders);
+    OneRun.require(folders, Collector::readReport);
+    return folders;
+  }
+
+  private static Optional<String> objection(List<RunFolder> folders) {
+    try {
+      var unused = requireOneRun(folders);
+      return Optional.empty();
+    } catch (UsageException refusal) {
+      return Optional.of(String.valueOf(refusal.getMessage()));
+    }
+  }
+
+  /** Jobs run on one host alone, so each ingredient counts as on the host that used it most. */
+  private static Coverage withUsesOfAll(Coverage one, List<Word> reports) {
+    Map<String, Coverage.IngredientUse> most = new LinkedHashMap<>();
+    Comparator<Coverage.IngredientUse> byUse =
+        Comparator.comparingLong(Coverage.IngredientUse::worked)
+            .thenComparingLong(Coverage.IngredientUse::failed);
+    reports.stream()
+        .flatMap(word -> word.uses().stream())
+        .forEach(use -> most.merge(use.name(), use, BinaryOperator.maxBy(byUse)));
+    return new Coverage(
+        one.ledgerwatch(),
+        one.members(),
+        one.followers(),
+        List.copyOf(most.values()),
+        one.errors());
   }
 
   /** Each host that has the intent log on its disk has made a list, and the longest counts. */

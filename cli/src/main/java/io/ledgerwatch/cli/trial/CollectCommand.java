@@ -6,6 +6,7 @@ import io.ledgerwatch.cli.hunt.CampaignFolder;
 import io.ledgerwatch.cli.hunt.CampaignParts;
 import io.ledgerwatch.cli.hunt.OutFolder;
 import io.ledgerwatch.cli.launch.Collector;
+import io.ledgerwatch.cli.launch.SavedRun;
 import io.ledgerwatch.report.view.CampaignPage;
 import io.ledgerwatch.report.view.RunResult;
 import io.ledgerwatch.report.view.Terminal;
@@ -42,14 +43,17 @@ public final class CollectCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (!CampaignParts.anyIn(dirs)) {
-      return Collector.collect(dirs, out, new Terminal(System.out, false, out)).exitStatus();
-    }
-    CampaignParts parts = new CampaignParts(dirs);
+    CampaignParts parts = CampaignParts.anyIn(dirs) ? new CampaignParts(dirs) : null;
     try {
-      return collect(parts);
+      return parts == null
+          ? Collector.collect(dirs, out, new Terminal(System.out, false, out)).exitStatus()
+          : collect(parts);
     } catch (IOException e) {
-      if (!parts.haveAViolation()) {
+      boolean violated =
+          parts == null
+              ? dirs.stream().anyMatch(dir -> new SavedRun(dir).hasAFinding())
+              : parts.haveAViolation();
+      if (!violated) {
         throw e;
       }
       System.err.println(

@@ -8,6 +8,7 @@ import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.PlanFile;
 import io.ledgerwatch.cli.trial.CampaignCommand;
 import io.ledgerwatch.cli.trial.CollectCommand;
+import io.ledgerwatch.report.Coverage;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.ReportJson;
 import io.ledgerwatch.report.view.CampaignProgress;
@@ -28,6 +29,8 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -73,8 +76,7 @@ class SavedFindingsTest {
   @Test
   void collectCountsItAndWritesItsEvidenceOnlyInTheNewFolder() throws IOException {
     Path out = dir.resolve("out");
-    assertThat(CommandLine.populateCommand(new CollectCommand(), night + "", "--out=" + out).call())
-        .isOne();
+    assertThat(collect(out, night)).isOne();
     requireReported(out.resolve("seed-1"));
     assertThat(run.resolve("evidence")).doesNotExist();
   }
@@ -139,6 +141,60 @@ class SavedFindingsTest {
       assertThatThrownBy(resume::call).hasMessageContaining("MongoDB");
       assertThat(run).doesNotExist();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"plan.toml, ''", "wiring.json, {", "identity, ''", "none, ''"})
+  void aHostThatIsEmptyOrDamagedHidesNoViolation(String file, String text) throws IOException {
+    Path other = Files.createDirectory(dir.resolve("other"));
+    if (!file.equals("none")) {
+      PathUtils.copyDirectory(run, other);
+      Files.writeString(other.resolve("state").resolve(file), text);
+    }
+    Path out = dir.resolve("out");
+
+    assertThat(collect(out, other, run)).isOne();
+    requireReported(out);
+    assertThat(Report.read(out).warnings()).anyMatch(one -> one.contains(other + " is left out"));
+  }
+
+  /** A folder in the place of a file fails as a full disk does. */
+  @Test
+  void aRunsViolationIsAFailThoughACopyFails() throws IOException {
+    Files.deleteIfExists(run.resolve("planted.jsonl"));
+    Files.createDirectory(run.resolve("planted.jsonl"));
+    Path out = dir.resolve("out");
+
+    assertThat(collect(out, run)).isOne();
+    assertThat(out.resolve(Report.FILE)).doesNotExist();
+  }
+
+  @Test
+  void aJobCountsWhicheverHostRanIt() throws IOException {
+    Path other = dir.resolve("other");
+    PathUtils.copyDirectory(run, Files.createDirectory(other));
+    for (Path host : List.of(run, other)) {
+      ObjectNode report = ReportJson.MAPPER.valueToTree(whole);
+      report
+          .withObjectProperty("coverage")
+          .putArray("ingredients")
+          .addPOJO(
+              new Coverage.IngredientUse("vacuum", "upkeep", host.equals(run) ? 0 : 64, 0, ""));
+      ReportJson.MAPPER.writeValue(host.resolve(Report.FILE), report);
+    }
+    Path out = dir.resolve("out");
+
+    assertThat(collect(out, run, other)).isOne();
+    assertThat(Report.read(out).coverage().ingredients())
+        .map(Coverage.IngredientUse::worked)
+        .containsExactly(64L);
+  }
+
+  private static int collect(Path out, Path... folders) throws IOException {
+    String[] words =
+        Stream.concat(Stream.of(folders).map(Path::toString), Stream.of("--out=" + out))
+            .toArray(String[]::new);
+    return CommandLine.populateCommand(new CollectCommand(), words).call();
   }
 
   private void requireReported(Path folder) throws IOException {
