@@ -8,8 +8,11 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Finds the passwords in URLs and other connection strings, as people write them. */
-final class ConnectionStrings {
-  private static final String KEY = "(?:password|passwd|\\bpwd|secret|token)\\s*=\\s*";
+public final class ConnectionStrings {
+  private static final String KEY =
+      "(?:password|passwd|passphrase|\\bpwd|secret|token|(?:api|access|secret)_?key)\\s*=\\s*"
+          // An empty value or a switch is none.
+          + "(?!(?:true|false|yes|no)?(?:$|[&;]\\w+=|;$))";
 
   /** A password may hold the very signs that should end it, so every reading of a text counts. */
   private static final List<Pattern> PLACES =
@@ -19,6 +22,9 @@ final class ConnectionStrings {
               "://[^/\\s:]*:(?!\\d+[/,])((?:[^\\s:]|:(?!//))\\S*?)@(?=[^\\s@]*(?:\\s|$|://))",
               // As Go's MySQL driver has it.
               "^[^/\\s:]*:(\\S+)@(?:tcp|unix)\\(",
+              // As Oracle's drivers have it.
+              "\\bjdbc:oracle:\\w+:[^/\\s@]+/\"?([^\"]+?)\"?@",
+              KEY + "\\{([^}]+)}",
               KEY + "([^\\s&'\"]+)",
               KEY + "([^\\s;'\"]+)",
               KEY + "'([^']+)'",
@@ -29,7 +35,7 @@ final class ConnectionStrings {
   private ConnectionStrings() {}
 
   /** Each as it is written, and with its percent signs decoded. */
-  static Stream<String> passwordsIn(String text) {
+  public static Stream<String> passwordsIn(String text) {
     return PLACES.stream()
         .flatMap(place -> place.matcher(text).results())
         .map(found -> found.group(1))

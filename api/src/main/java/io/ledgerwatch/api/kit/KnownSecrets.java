@@ -57,12 +57,17 @@ public final class KnownSecrets {
     files.clear();
   }
 
-  /** Takes in the files of a store's login. */
+  /** Takes in the files of a store's login, and any password in its dialect's file. */
   public synchronized void watch(StoreSettings store) {
     Stream.of("password_file", "key_file", "cert_file", "token_file")
         .map(store.options()::get)
         .filter(Objects::nonNull)
         .forEach(files::add);
+    Stream.ofNullable(store.options().get("dialect"))
+        .flatMap(KnownSecrets::read)
+        .flatMap(String::lines)
+        .flatMap(ConnectionStrings::passwordsIn)
+        .forEach(this::learn);
   }
 
   /**

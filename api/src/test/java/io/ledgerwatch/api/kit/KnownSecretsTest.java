@@ -2,7 +2,14 @@ package io.ledgerwatch.api.kit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.StoreSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +33,20 @@ class KnownSecretsTest {
       })
   void aConnectionStringsPasswordIsHiddenWhole(String variable, String password) {
     assertThat(new KnownSecrets(Map.of("DB", variable)).hide(password)).isEqualTo("[hidden]");
+  }
+
+  @Test
+  void soIsThePasswordInADialectsFile(@TempDir Path dir) throws IOException {
+    Path file = Files.writeString(dir.resolve("mine"), "url = jdbc:any://db?password=Other2\n");
+    KnownSecrets known = new KnownSecrets(Map.of());
+    known.watch(new StoreSettings(List.of(), "bank", false, Map.of("dialect", file.toString())));
+    assertThat(known.hide("Other2")).isEqualTo("[hidden]");
+  }
+
+  @Test
+  void oraclesFormOfAUrlIsKnownToo() {
+    Map<String, String> environment = Map.of("DB", "jdbc:oracle:thin:me/Other2@//db:1521/ORCL");
+    assertThat(new KnownSecrets(environment).hide("Other2")).isEqualTo("[hidden]");
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.plan;
 
+import io.ledgerwatch.api.kit.ConnectionStrings;
 import io.ledgerwatch.api.kit.KnownSecrets;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -92,7 +93,7 @@ public final class TypedSecrets {
           .forEachEntry(
               (key, value) -> {
                 boolean isCommand = !table.endsWith("options") || key.equals("command");
-                if (isCommand ? holdsOne(value.asString(), known) : key.matches("(?i).*api_?key")) {
+                if (isCommand ? holdsOne(value.asString(), known) : isOne(key, value.asString())) {
                   throw refusal(table, key);
                 }
               });
@@ -109,6 +110,13 @@ public final class TypedSecrets {
 
   private static UsageException refusal(String table, String key) {
     return new UsageException("%s.%s: holds a password, which %s".formatted(table, key, WHY));
+  }
+
+  /** No shell reads an option, so a URL's password is typed out whatever it starts with. */
+  private static boolean isOne(String option, String value) {
+    return option.matches("(?i).*api_?key")
+        || (value.matches("(?is)\\s*jdbc:.*|.*://.*")
+            && ConnectionStrings.passwordsIn(value).findAny().isPresent());
   }
 
   private static boolean holdsOne(String command, KnownSecrets known) {

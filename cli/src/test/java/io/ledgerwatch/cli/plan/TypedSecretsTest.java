@@ -91,6 +91,50 @@ class TypedSecretsTest {
         .hasMessageMatching("store.options.\\w+: holds a password.*");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "jdbc:postgresql://{endpoint}/bank?user=me&password=%23Other2",
+        "jdbc:mariadb://{endpoint}/?password=$Other2",
+        "jdbc:oracle:thin:me/Other2@//{endpoint}/ORCL",
+        "jdbc:oracle:thin:me/\"Other 2\"@{endpoint}:ORCL",
+        "jdbc:sqlserver://{endpoint};password = Other2",
+        "jdbc:sqlserver://{endpoint};accessToken=Other2",
+        "jdbc:sqlserver://{endpoint};keyStoreSecret={Other2}",
+        "jdbc:mysql://me:$Other2@{endpoint}/bank",
+        "jdbc:any://{endpoint};PWD=Other2",
+        "jdbc:any://{endpoint}?api_key=Other2"
+      })
+  void aUrlWithAPasswordIsRefusedOfAStoreAndOfAFollower(String url) {
+    assertThatThrownBy(() -> refuse("store.kind = 'sql'\nstore.options.url = '%s'", url))
+        .hasMessageStartingWith("store.options.url: holds a password")
+        .hasMessageNotContaining("Other");
+    String follower =
+        "store.kind = 'postgresql'\nfollowers = [{name = 'copy', kind = 'sql', endpoints = ['db:1'], options.url = '%s'}]";
+    assertThatThrownBy(() -> refuse(follower, url))
+        .hasMessageStartingWith("followers.0.options.url: holds a password");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "jdbc:oracle:thin:@//{endpoint}/ORCL",
+        "jdbc:oracle:thin:/@{endpoint}",
+        "jdbc:h2:tcp://{endpoint}/bank;USER=me@corp;PASSWORD=",
+        "jdbc:postgresql://{endpoint}/bank?user=me@corp&sslkey=/keys/me.pk8",
+        "jdbc:postgresql://{endpoint}/bank?password=&ssl=true",
+        "jdbc:sqlserver://{endpoint};password=;databaseName=bank",
+        "jdbc:any://{endpoint}?cacheToken=true"
+      })
+  void oneWithNoneRuns(String url) {
+    assertThatCode(() -> refuse("store.kind = 'sql'\nstore.options.url = '%s'", url))
+        .doesNotThrowAnyException();
+  }
+
+  private void refuse(String plan, String url) {
+    TypedSecrets.refuseInCommands(PlanFile.of("plan", plan.replace("%s", url)).pastPlan(), known);
+  }
+
   @Test
   void aLineThatIsNoTomlIsQuotedWithoutItsPassword() {
     assertThatThrownBy(() -> PlanFile.of("plan", "[store.options]\npassword=Other2").plan())
