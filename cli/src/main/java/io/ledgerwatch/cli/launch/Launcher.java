@@ -137,13 +137,15 @@ public final class Launcher {
         keep(deployment, objections, interrupt);
       }
     } catch (UsageException refusal) {
-      if (!deployment.rejoined()
-          && ownsFolder.getAsBoolean()
-          && !new SavedRun(deployment.folder().root()).hasAFinding()
-          && Files.notExists(deployment.folder().ended())) {
-        FolderClaim.giveBack(deployment.folder());
+      if (watch == null) {
+        giveBack(deployment);
+        throw refusal;
       }
-      throw refusal;
+      // The nodes have started, so there are results to keep, and it is too late to refuse.
+      objections.add(
+          new Reason(
+              ReasonCode.STORE_UNAVAILABLE,
+              "The run could not be finished: " + refusal.getMessage()));
     } catch (Supervisor.FolderLost lost) {
       LOG.debug("The run stops", lost);
     } catch (StoreException e) {
@@ -165,6 +167,15 @@ public final class Launcher {
       noteAttempt(deployment, report);
     }
     return RunVerdict.requireWritten(report, files);
+  }
+
+  private void giveBack(Deployment deployment) {
+    if (!deployment.rejoined()
+        && ownsFolder.getAsBoolean()
+        && !new SavedRun(deployment.folder().root()).hasAFinding()
+        && Files.notExists(deployment.folder().ended())) {
+      FolderClaim.giveBack(deployment.folder());
+    }
   }
 
   private void noteAttempt(Deployment deployment, Report report) {

@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.node;
 
 import io.ledgerwatch.api.IngredientSupport.Count;
+import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.wire.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,12 +42,22 @@ public enum CountFiles {
     try (Stream<Path> files = Files.list(folder.state())) {
       files
           .filter(file -> String.valueOf(file.getFileName()).matches(stem() + "[0-9]+\\.json"))
-          .flatMap(f -> RunFolder.read(f, json -> Json.MAPPER.readValue(json, BY_NAME)).stream())
+          .flatMap(CountFiles::unlessDamaged)
           .forEach(one -> one.forEach((name, count) -> sums.merge(name, count, Count::plus)));
     } catch (IOException e) {
       LOG.warn("The {} cannot be counted: {}", this, e.getMessage());
     }
     return sums;
+  }
+
+  /** These files are not synced, so a loss of power can leave one empty. */
+  private static Stream<Map<String, Count>> unlessDamaged(Path file) {
+    try {
+      return RunFolder.read(file, json -> Json.MAPPER.readValue(json, BY_NAME)).stream();
+    } catch (UsageException damaged) {
+      LOG.warn("The report may count too little: {}", damaged.getMessage());
+      return Stream.empty();
+    }
   }
 
   private String stem() {

@@ -31,4 +31,13 @@ class NodeCountsTest {
 
     assertThat(CountFiles.SPELLINGS.read(folder)).containsEntry("merge", Count.WORKED);
   }
+
+  @Test
+  void aFileThatALossOfPowerHasEmptiedHidesNoOtherCounts(@TempDir Path dir) throws Exception {
+    RunFolder folder = new RunFolder(dir);
+    Files.createFile(Files.createDirectories(folder.state()).resolve("spellings-0.json"));
+    CountFiles.SPELLINGS.write(folder, Map.of("merge", Count.WORKED));
+
+    assertThat(CountFiles.SPELLINGS.read(folder)).containsEntry("merge", Count.WORKED);
+  }
 }

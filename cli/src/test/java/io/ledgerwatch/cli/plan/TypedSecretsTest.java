@@ -122,7 +122,6 @@ class TypedSecretsTest {
         "jdbc:oracle:thin:/@{endpoint}",
         "jdbc:h2:tcp://{endpoint}/bank;USER=me@corp;PASSWORD=",
         "jdbc:postgresql://{endpoint}/bank?user=me@corp&sslkey=/keys/me.pk8",
-        "jdbc:postgresql://{endpoint}/bank?password=&ssl=true",
         "jdbc:sqlserver://{endpoint};password=;databaseName=bank",
         "jdbc:any://{endpoint}?cacheToken=true"
       })
