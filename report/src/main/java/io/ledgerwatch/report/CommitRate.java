@@ -97,8 +97,8 @@ final class CommitRate {
         since = now;
       }
     }
-    // A rate that never fell had nothing to come back from.
-    return fell || from >= end ? since : from;
+    // A rate that was seen, and never fell, had nothing to come back from.
+    return fell || since < 0 ? since : from;
   }
 
   /** When commits have been going on again for as long as a recovered rate must be kept. */

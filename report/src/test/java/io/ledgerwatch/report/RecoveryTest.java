@@ -72,6 +72,13 @@ class RecoveryTest {
   }
 
   @Test
+  void aStoreThatNeverCameBackHasNotRecovered() {
+    run.serve(10_100, 10, 2000).stop(11_000, STORE);
+    fault("kill", List.of("member-1"), 10_050, null);
+    assertThat(run.pass().faults().get(0).recoveredMillis()).isNull();
+  }
+
+  @Test
   void aStoreThatStaysSlowAfterAFaultMissesItsLatency() {
     run.serve(10_000, 10, 2000).serve(30_000, 5, 800_000);
     fault("kill", List.of("member-1"), 9000, 10_000L);
