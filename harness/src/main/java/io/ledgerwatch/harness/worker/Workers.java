@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.worker;
 
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.audit.EpochRange;
+import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.ReadCounts;
 import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.RunSpec;
@@ -158,14 +159,18 @@ public final class Workers implements Load {
     hasReadBack |= stopped && !streams.isClosing() && !reads.isBusy();
   }
 
-  /** Finds out whether the store is within reach, when no round does. */
+  /**
+   * Finds out whether the store is within reach, when no round does. It reads the heartbeat, as the
+   * leader does. A store that withholds only the accounts is then still tried, and given the
+   * outage.
+   */
   private void probeStore() {
     if (probing || health.storeSilentNanos() < PROBE_NANOS) {
       return;
     }
     probing = true;
     loop.when(
-        store.readLatest(new long[] {0}),
+        store.readLatest(new long[] {Heartbeat.KEY}),
         (ignored, failure) -> {
           probing = false;
           if (failure == null) {

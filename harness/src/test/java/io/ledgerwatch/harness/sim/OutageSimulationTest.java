@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.sim;
 
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The store is out for a while, and the report must say so whatever the harness goes through. */
@@ -107,7 +109,14 @@ class OutageSimulationTest {
     Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.LOG_DIES_IN_A_PAUSE));
   }
 
+  @Test
+  void allOfItIsTheStoresThoughHeartbeatsCommit() {
+    Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.ACCOUNTS_LOCKED));
+  }
+
   private enum Trouble {
+    /** Only the accounts are out, as behind a table's lock. A read of them fails after 3 s. */
+    ACCOUNTS_LOCKED,
     /** The store is out for 2.2 s, and the log nodes are killed after 0.9 s. */
     LOG_DIES,
     /** The same, but the store stands still, and refuses nothing. */
@@ -139,7 +148,10 @@ class OutageSimulationTest {
     ALL_FREEZE;
 
     boolean hangs() {
-      return this == BRIEF || this == ROUNDS_HANG || this == TRICKLE_HANGS;
+      return this == ACCOUNTS_LOCKED
+          || this == BRIEF
+          || this == ROUNDS_HANG
+          || this == TRICKLE_HANGS;
     }
   }
 
@@ -285,7 +297,9 @@ class OutageSimulationTest {
 
         @Override
         public CompletableFuture<LatestRows> readLatest(long[] keys) {
-          if (!out) {
+          boolean ofAccounts =
+              LongStream.of(keys).anyMatch(key -> Keys.table(key) == Keys.ACCOUNTS);
+          if (!out || (trouble == Trouble.ACCOUNTS_LOCKED && !ofAccounts)) {
             return afterThePause(() -> super.readLatest(keys));
           }
           if (trouble == Trouble.ADAPTER_HOLDS_BACK) {
