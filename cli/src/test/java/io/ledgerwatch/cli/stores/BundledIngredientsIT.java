@@ -87,6 +87,11 @@ class BundledIngredientsIT {
    * caught a transfer as it prepares.
    */
   private boolean holdAPrepare(Run run) throws Exception {
+    long before = run.report().at("/transfers/committed").asLong();
+    // An earlier try has stopped the load, which must flow again first.
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> run.report().at("/transfers/committed").asLong() > before + 100);
     signalReplicas(run, "STOP");
     String ask =
         "mysql --no-defaults -h 127.0.0.1 -P \"${0#*:}\" -u admin -N -e \"DO SLEEP(1.5); SELECT info FROM information_schema.processlist WHERE time > 0\"";
