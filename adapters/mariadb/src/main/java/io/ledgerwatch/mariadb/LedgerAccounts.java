@@ -2,9 +2,14 @@ package io.ledgerwatch.mariadb;
 
 import io.ledgerwatch.api.LedgerCall;
 import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.sql.AccountLabels;
+import io.ledgerwatch.sql.Dialect;
 import io.ledgerwatch.sql.LedgerNames;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -14,7 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** How the accounts of a setup's table are opened, and how its functions know them. */
-record LedgerAccounts(Database database) {
+record LedgerAccounts(Database database) implements AccountLabels {
   /** The types of a function's parameter that take a key. */
   static final String KEY_TEXTS = "uuid|char|varchar|tinytext|text";
 
@@ -97,6 +102,40 @@ record LedgerAccounts(Database database) {
     String number = Long.toString(account);
     return database.columns().accountKey().isEmpty()
         ? number
-        : quote + UUID.nameUUIDFromBytes(SqlTable.value(number)).toString() + quote;
+        : quote + key(number).toString() + quote;
+  }
+
+  /** A UUID of version 4 but for its bits, which are a hash that every server can work out too. */
+  private static UUID key(String number) {
+    try {
+      ByteBuffer hash =
+          ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(SqlTable.value(number)));
+      return new UUID(
+          (hash.getLong() & ~0xF000L) | 0x4000L, (hash.getLong() << 4 >>> 4) | Long.MIN_VALUE);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @Override
+  public Dialect dialect() {
+    return database;
+  }
+
+  @Override
+  public String asText(String value) {
+    return "convert(%s USING utf8mb4) COLLATE utf8mb4_bin".formatted(value);
+  }
+
+  @Override
+  public String literal(String text) {
+    return Statements.text(text);
+  }
+
+  /** It compares bytes, and only a key of the type binary has 16 of them. */
+  @Override
+  public String isKeyOf(String key, String number) {
+    return "if(length(%1$s) = 16, unhex(hex(%1$s)), unhex(replace(%2$s, '-', ''))) = unhex(insert(insert(left(sha2(%3$s, 256), 32), 13, 1, '4'), 17, 1, '8'))"
+        .formatted(key, asText(key), number);
   }
 }

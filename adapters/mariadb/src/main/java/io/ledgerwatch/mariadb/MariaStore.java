@@ -116,12 +116,15 @@ final class MariaStore extends SqlStore<MariaStore.Copy> {
                       new Pool(name + "-read", THREADS, READ_LIMIT),
                       new Pool(name + "-history", THREADS, READ_LIMIT)));
       // Any snapshot will do for a statement, also one that is no prefix of the commits.
+      Supplier<CompletableFuture<Snapshots.Snapshot>> snapshots =
+          () -> SqlSnapshot.open(connections, copy(copy).reads, reads, on -> false);
       addStatements(
           copy,
           settings.ingredients(),
           database,
           MariaIngredients.sql(database, server.options()),
-          () -> SqlSnapshot.open(connections, copy(copy).reads, reads, on -> false));
+          snapshots);
+      addStatement(copy, new LedgerAccounts(database), snapshots);
     }
   }
 

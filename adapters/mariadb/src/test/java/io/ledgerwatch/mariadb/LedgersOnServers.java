@@ -178,9 +178,28 @@ abstract class LedgersOnServers extends ReplicatedServers {
       ledger.fill(new KeyRange(0, 2), "5".getBytes(UTF_8)).join();
 
       assertThat(pay(ledger, 1)).isEqualTo(Commits.Status.COMMITTED);
+      assertThat(relabelled(ledger)).isEqualTo("no row");
+
+      change("UPDATE our_run.account SET money = 'EUR' WHERE ledgerwatch_number = 1");
+      assertThat(relabelled(ledger)).isEqualTo("(1, EUR)");
+
+      change("UPDATE our_run.account SET ledgerwatch_number = 2 WHERE ledgerwatch_number = 0");
+      assertThat(relabelled(ledger)).isEqualTo("(1, EUR), (2, EUR)");
     }
     adapter.remove(plan);
     assertNothingIsLeft();
+  }
+
+  private static String relabelled(Store ledger) {
+    return ledger
+        .statements()
+        .get(0)
+        .query()
+        .ask(true, new CompletableFuture<>())
+        .join()
+        .answers()
+        .get(1)
+        .rows();
   }
 
   /** Its function stops early at two currencies, so only a payment within one shows the rest. */

@@ -15,6 +15,7 @@ import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.postgresql.client.LedgerCalls;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
@@ -89,6 +90,7 @@ final class PostgresStore extends SqlStore<PostgresStore.Copy> {
             PostgresIngredients.sql(server.layout()),
             () -> forStatement(copy(copy), sheltered));
       }
+      addStatement(copy, new LedgerCalls(server.layout()), () -> forStatement(copy(copy), true));
     }
     applyErrors = new ApplyErrors(members.servers().get(0));
 

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.ledgerwatch.api.BankStatement;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Payment;
 import io.ledgerwatch.api.Snapshots;
@@ -27,6 +28,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +122,37 @@ class OwnLedgerTest extends OnASharedServer {
       assertThat(after.tables().get("rest"))
           .startsWith("1 rows")
           .isNotEqualTo(before.tables().get("rest"));
+    }
+    ADAPTER.remove(settings);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"uuid, char(5), uuid", "varchar(40), int, text"})
+  void anAccountThatLosesItsCurrencyOrItsKeyIsShown(String key, String currency, String parameter)
+      throws Exception {
+    String setup =
+        """
+        CREATE TABLE account (uid %s PRIMARY KEY, money %s, balance bigint);
+        CREATE FUNCTION transfer(key text, source %3$s, target %3$s, amount bigint)
+        RETURNS boolean LANGUAGE sql AS 'SELECT true'""";
+    StoreSettings settings =
+        custom("labelled", setup.formatted(key, currency, parameter))
+            .withOptions(
+                Map.of("account_key", "uid", "account_currency", "money", "currency_codes", "036"));
+
+    try (Bank bank = OwnLedger.open(settings)) {
+      OwnLedger.fill(bank);
+      BankStatement.Query query = bank.store().statements().get(0).query();
+      Supplier<String> relabelled =
+          () -> query.ask(true, new CompletableFuture<>()).join().answers().get(1).rows();
+      assertThat(relabelled.get()).isEqualTo("no row");
+
+      server.column(
+          "UPDATE labelled.account SET money = '978' WHERE ledgerwatch_number = 4 RETURNING 1");
+      server.column(
+          "UPDATE labelled.account SET uid = gen_random_uuid() WHERE ledgerwatch_number = 7 RETURNING 1");
+      assertThat(relabelled.get().replace(" ", ""))
+          .isEqualTo("(4,978),(7,%s)".formatted(currency.equals("int") ? "36" : "036"));
     }
     ADAPTER.remove(settings);
   }

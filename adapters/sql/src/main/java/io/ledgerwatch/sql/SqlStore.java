@@ -66,6 +66,19 @@ public abstract class SqlStore<C extends SqlStore.Closing> implements Store {
         .forEach(statements::add);
   }
 
+  /** Has a copy asked whether its accounts have kept their labels, if they have any. */
+  protected final void addStatement(
+      String copy,
+      AccountLabels labels,
+      Supplier<CompletableFuture<Snapshots.Snapshot>> snapshots) {
+    labels
+        .blanks()
+        .ifPresent(
+            sql ->
+                addStatements(
+                    copy, List.of(AccountLabels.STATEMENT), labels.dialect(), sql, snapshots));
+  }
+
   protected final C copy(String name) {
     C copy = copies.get(name);
     if (copy == null) {

@@ -1,5 +1,7 @@
 package io.ledgerwatch.postgresql.client;
 
+import io.ledgerwatch.sql.AccountLabels;
+import io.ledgerwatch.sql.Dialect;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
@@ -14,7 +16,7 @@ import java.util.stream.Stream;
  * the {@link LedgerRole}. The server lets nothing inside one change its role, so that code cannot
  * get the login's rights back.
  */
-public record LedgerCalls(SchemaNames layout) {
+public record LedgerCalls(SchemaNames layout) implements AccountLabels {
   /** A condition on {@code pg_class}, given the run's schema: it is a lasting one of the user's. */
   private static final String OTHERS =
       """
@@ -92,8 +94,28 @@ public record LedgerCalls(SchemaNames layout) {
       WHERE (SELECT 1 FROM %1$s AS old WHERE old.%3$s = new.n LIMIT 1) IS NULL;""";
 
   /** Keys look random, as an application's would, and follow from the number. */
-  private static final String KEY =
-      "BEGIN RETURN encode(substr(sha256(int8send($1)), 1, 16), 'hex')::uuid; END";
+  private static final String KEY = "encode(substr(sha256(int8send(%s)), 1, 16), 'hex')::uuid";
+
+  @Override
+  public Dialect dialect() {
+    return layout;
+  }
+
+  /** A cast could be the setup's own code, which the run's login must not call. */
+  @Override
+  public String asText(String value) {
+    return "concat(%s)".formatted(value);
+  }
+
+  @Override
+  public String literal(String text) {
+    return SchemaNames.literal(text);
+  }
+
+  @Override
+  public String isKeyOf(String key, String number) {
+    return "lower(trim(%s)) = %s::text".formatted(asText(key), KEY.formatted(number));
+  }
 
   /** Gives a balance to those ids that have no row, and says whether there were any. */
   public boolean open(Connection connection, long first, long last, long balance)
@@ -136,7 +158,7 @@ public record LedgerCalls(SchemaNames layout) {
           connection,
           name("key") + "(bigint)",
           "RETURNS " + type(connection, key.get()) + " IMMUTABLE STRICT",
-          KEY);
+          "BEGIN RETURN %s; END".formatted(KEY.formatted("$1")));
       columns += ", " + SchemaNames.quote(key.get());
       values += ", " + layout.accountKey("new.n");
     }
