@@ -9,6 +9,7 @@ import io.ledgerwatch.harness.check.WindowEnds;
 import io.ledgerwatch.harness.facts.Chain;
 import io.ledgerwatch.harness.facts.ComparedTables;
 import io.ledgerwatch.harness.facts.DropCounts;
+import io.ledgerwatch.harness.facts.Exercise;
 import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.harness.facts.HeldChecks;
 import io.ledgerwatch.harness.facts.HistoryCoverage;
@@ -56,6 +57,7 @@ public final class PartTypes extends SimpleModule {
     @JsonSubTypes.Type(value = HeldChecks.class, name = "checks"),
     @JsonSubTypes.Type(value = DropCounts.class, name = "drops"),
     @JsonSubTypes.Type(value = OperationCounts.class, name = "operations"),
+    @JsonSubTypes.Type(value = Exercise.class, name = "exercise"),
     @JsonSubTypes.Type(value = OwnSums.class, name = "sums"),
     @JsonSubTypes.Type(value = SeenForks.class, name = "long-forks"),
     @JsonSubTypes.Type(value = Statements.class, name = "statements"),

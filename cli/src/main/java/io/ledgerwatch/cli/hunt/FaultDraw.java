@@ -35,7 +35,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class FaultDraw {
   /** Faults keep a store from committing, so a pass needs no more than this share of the load. */
-  private static final double MIN_LOAD = 0.1;
+  static final double MIN_LOAD = 0.1;
 
   /** Once it is well, a store gets between one and three of these to itself. */
   private static final long REST_MILLIS = 1000;

@@ -291,10 +291,18 @@ final class IngredientDraw {
     }
   }
 
+  /**
+   * A seed may be slow, but it goes on until it has a tenth of the transfers that the plan names.
+   */
   private PlanFile fitted(PlanFile drawn, boolean calm) {
     double minLoad = Math.min(base.pass().minLoad(), LEAST_RATE / Math.max(1, base.load().rate()));
-    return (isTimed() ? drawn : drawn.set("duration=" + (calm ? CALM_DURATION : DURATION)))
-        .set("pass.min_load=" + minLoad);
+    PlanFile timed = isTimed() ? drawn : drawn.set("duration=" + (calm ? CALM_DURATION : DURATION));
+    long planned =
+        file.sets("load.rate") ? base.load().rate() * timed.plan().duration().toMillis() / 1000 : 0;
+    long share = (long) (Math.min(base.pass().minLoad(), FaultDraw.MIN_LOAD) * planned);
+    return timed
+        .set("pass.min_load=" + minLoad)
+        .set("pass.min_transfers=" + Math.max(base.pass().minTransfers(), share));
   }
 
   private boolean isTimed() {

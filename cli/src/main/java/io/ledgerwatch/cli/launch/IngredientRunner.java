@@ -14,18 +14,22 @@ import io.ledgerwatch.cli.plan.Spelling;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.store.IngredientChecks;
 import io.ledgerwatch.cli.store.RunStore;
+import io.ledgerwatch.harness.facts.Exercise;
+import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.report.Coverage;
 import io.ledgerwatch.report.Report;
 import io.ledgerwatch.wire.Threads;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * Applies a run's tables and shapes, repeats its jobs during the load, and counts what has worked.
@@ -38,6 +42,9 @@ final class IngredientRunner implements AutoCloseable {
           Ingredient.Kind.SPELLING,
           Ingredient.Kind.STATEMENT);
 
+  private static final Set<Ingredient.Kind> REPEATED =
+      Set.of(Ingredient.Kind.SPELLING, Ingredient.Kind.COMPANION, Ingredient.Kind.UPKEEP);
+
   /** From so long before a fault is due until twice so long after, upkeep jobs take no rest. */
   static final Duration WARNING = Duration.ofMillis(100);
 
@@ -48,10 +55,15 @@ final class IngredientRunner implements AutoCloseable {
   private static final int REHEARSALS = 4;
 
   private static final long LOOK_MILLIS = 25;
+  private static final long RETRY_MILLIS = 200;
 
   private final Plan plan;
   private final List<IngredientDefinition> use;
   private final Map<String, Count> upkeep = new ConcurrentHashMap<>();
+
+  /** The jobs that only serve another ingredient, and have found that it needed nothing. */
+  private final Set<String> stoodBy = ConcurrentHashMap.newKeySet();
+
   private final ScheduledExecutorService jobs;
   private final List<IngredientSupport.Session> sessions = new CopyOnWriteArrayList<>();
   private volatile long hurriesUntil = System.nanoTime();
@@ -111,6 +123,32 @@ final class IngredientRunner implements AutoCloseable {
         for (int i = 0; i < job.sessions(); i++) {
           repeat(on, job);
         }
+      }
+    }
+  }
+
+  /**
+   * Tells what the load owes, and what this host has seen of it. The audit itself sees to the
+   * statements, and needs only their errors.
+   *
+   * @param known what the audit has heard so far
+   */
+  void tell(RunFolder folder, Exercise known, Consumer<Facts> audit) {
+    List<String> owed =
+        use.stream()
+            .filter(one -> REPEATED.contains(one.kind()))
+            .map(IngredientDefinition::name)
+            .toList();
+    if (!known.ingredients().containsAll(owed) || known.transfers() < plan.pass().minTransfers()) {
+      audit.accept(Exercise.owing(owed, plan.pass().minTransfers()));
+    }
+    List<String> idle = known.idle();
+    for (Coverage.IngredientUse one :
+        idle.isEmpty() ? List.<Coverage.IngredientUse>of() : uses(folder)) {
+      if (idle.contains(one.name()) && (one.worked() > 0 || stoodBy.contains(one.name()))) {
+        audit.accept(Exercise.worked(one.name()));
+      } else if (idle.contains(one.name()) && one.failed() > 0) {
+        audit.accept(Exercise.failed(one.name(), one.error()));
       }
     }
   }
@@ -185,7 +223,10 @@ final class IngredientRunner implements AutoCloseable {
     AtomicLong rested = new AtomicLong();
     Runnable turn =
         () -> {
-          boolean due = rested.addAndGet(look) >= rest;
+          Count count = upkeep.getOrDefault(job.name(), Count.NONE);
+          // One that has only failed so far, as for want of a lock, must not rest its turns away.
+          boolean behind = hurries && count.worked() == 0 && count.failed() > 0;
+          boolean due = rested.addAndGet(look) >= (behind ? Math.min(rest, RETRY_MILLIS) : rest);
           while (due || (hurries && loading && System.nanoTime() - hurriesUntil < 0)) {
             once(on, job);
             rested.set(0);
@@ -201,8 +242,11 @@ final class IngredientRunner implements AutoCloseable {
     boolean isEssential = job.kind() == Ingredient.Kind.UPKEEP && job.always();
     if (loading && (isEssential || !recoversSlowly)) {
       try {
-        upkeep.merge(
-            job.name(), on.apply(job.ingredient()) ? Count.WORKED : Count.NONE, Count::plus);
+        if (on.apply(job.ingredient())) {
+          upkeep.merge(job.name(), Count.WORKED, Count::plus);
+        } else if (isEssential) {
+          stoodBy.add(job.name());
+        }
       } catch (StoreException e) {
         upkeep.merge(job.name(), Count.failure(String.valueOf(e.getMessage())), Count::plus);
       }

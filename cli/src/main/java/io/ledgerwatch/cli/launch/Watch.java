@@ -25,6 +25,7 @@ import io.ledgerwatch.harness.auditor.ChangeFile;
 import io.ledgerwatch.harness.auditor.DiskHandIn;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.auditor.RunObserver.Known;
+import io.ledgerwatch.harness.facts.Exercise;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.harness.facts.Outages;
@@ -359,6 +360,12 @@ final class Watch {
     Set<String> down = down(injector);
     reporter.nodesDown(down);
     known.ifPresent(now -> hearing.speakFor(down, now.saved().facts()));
+    known.ifPresent(
+        now ->
+            deployment
+                .ingredients()
+                .tell(
+                    deployment.folder(), now.saved().facts().part(Exercise.NONE), observer::learn));
     if (!failed()) {
       observer.learn(Survivors.suspicions(List.of(deployment.folder())));
     }

@@ -131,7 +131,7 @@ public record Plan(
       int workerNodes, int logGroups, int auditors, boolean keepLog, Duration auditDelay) {}
 
   /** What a pass requires. */
-  public record Pass(double minLoad, Duration maxPause) {}
+  public record Pass(double minLoad, long minTransfers, Duration maxPause) {}
 
   /**
    * The store under test.

@@ -66,7 +66,7 @@ final class PlanReader {
                 "legs",
                 "holds",
                 "shared_limits");
-    PlanTable pass = root.table("pass").only("min_load", "max_pause");
+    PlanTable pass = root.table("pass").only("min_load", "min_transfers", "max_pause");
     long accounts = bankTable.whole("accounts", ACCOUNTS, 2, MAX_ACCOUNTS);
     long total =
         bankTable.whole("total", LEAST_BALANCE * Math.max(ACCOUNTS, accounts), 1, MAX_TOTAL);
@@ -115,7 +115,10 @@ final class PlanReader {
             bank,
             load,
             harness,
-            new Plan.Pass(pass.decimal("min_load", 0.8, 1), pass.time("max_pause", MINUTE, SECOND)),
+            new Plan.Pass(
+                pass.decimal("min_load", 0.8, 1),
+                pass.whole("min_transfers", 0, 0, Long.MAX_VALUE),
+                pass.time("max_pause", MINUTE, SECOND)),
             objectives(root.table("objectives")),
             store,
             StoreReader.followers(root, store),

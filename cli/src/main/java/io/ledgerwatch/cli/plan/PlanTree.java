@@ -53,6 +53,9 @@ final class PlanTree {
             .put("keep_log", plan.harness().keepLog());
     time(harness, "audit_delay", plan.harness().auditDelay());
     ObjectNode pass = root.putObject("pass").put("min_load", plan.pass().minLoad());
+    if (plan.pass().minTransfers() > 0) {
+      pass.put("min_transfers", plan.pass().minTransfers());
+    }
     time(pass, "max_pause", plan.pass().maxPause());
     if (!plan.objectives().equals(Objectives.NONE)) {
       ObjectNode objectives = root.putObject("objectives");

@@ -66,6 +66,14 @@ class IngredientDrawTest {
   }
 
   @Test
+  void aSeedNeedsATenthOfTheTransfersThatThePlanNames() {
+    assertThat(plans(BASE.set("load.rate=500")))
+        .allMatch(plan -> plan.pass().minTransfers() == 750)
+        .allMatch(plan -> PlanFile.of("seed", plan.toToml()).plan().equals(plan));
+    assertThat(plans(BASE)).allMatch(plan -> plan.pass().minTransfers() == 0);
+  }
+
+  @Test
   void seedsAreShortUnlessThePlanSaysHowLong() {
     assertThat(plans(BASE)).allMatch(plan -> plan.duration().toSeconds() == 15);
     assertThat(plans(BASE.set("duration=60s"))).allMatch(plan -> plan.duration().toSeconds() == 60);

@@ -37,7 +37,7 @@ class PlanFileTest {
     assertThat(plan.bank().total()).isEqualTo(200_000_000);
     assertThat(plan.load()).isEqualTo(new Plan.Load(400, 60_000));
     assertThat(plan.harness()).isEqualTo(new Plan.Harness(2, 1, 3, false, Duration.ZERO));
-    assertThat(plan.pass()).isEqualTo(new Plan.Pass(0.8, Duration.ofSeconds(60)));
+    assertThat(plan.pass()).isEqualTo(new Plan.Pass(0.8, 0, Duration.ofSeconds(60)));
     assertThat(plan.store().shards()).isEqualTo(2);
     assertThat(plan.fleet()).isNull();
     assertThat(text(PlanFile.template()).plan()).isEqualTo(plan);

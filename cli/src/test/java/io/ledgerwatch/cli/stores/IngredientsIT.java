@@ -134,7 +134,7 @@ class IngredientsIT {
   }
 
   @Test
-  void aSpellingNeverOverdrawsAndAJobThatAlwaysFailsIsNoCoverage() throws Exception {
+  void aSpellingNeverOverdrawsAndAJobThatAlwaysFailsBarsAPass() throws Exception {
     String use =
         "ingredients={use=['upsert', 'broken', 'quick'],"
             + " define.broken={kind='upkeep', rest='10ms', sql=['SELECT 1 / 0']},"
@@ -142,8 +142,14 @@ class IngredientsIT {
     try (Run run =
         Run.openEnded(dir, "postgresql.toml", use, "bank.accounts=10", "bank.total=50")) {
       run.awaitLoad();
-      JsonNode uses = run.finishAfter(500).expectPass().at("/coverage/ingredients");
+      JsonNode report = run.finishAfter(500).expectInconclusive();
+      JsonNode uses = report.at("/coverage/ingredients");
 
+      assertThat(report.get("reasons"))
+          .singleElement()
+          .asString()
+          .contains("too-little-load", "broken", "failed every time");
+      assertThat(report.at("/transfers/verified")).isEqualTo(report.at("/transfers/committed"));
       assertThat(uses.at("/1/worked").asLong()).isZero();
       assertThat(uses.at("/1/error").asString()).contains("division by zero");
       assertThat(uses.at("/2/worked").asLong()).isPositive();

@@ -4,11 +4,13 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.facts.Exercise;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Outages;
 import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Stoppages;
+import io.ledgerwatch.harness.facts.Witnesses;
 import io.ledgerwatch.harness.reads.Reading;
 import io.ledgerwatch.harness.time.Effort;
 import io.ledgerwatch.harness.time.PauseFinder;
@@ -76,7 +78,18 @@ final class LoadTimer {
 
   /** The time under load after which the run closes, as far as is known now. */
   private long dueMillis() {
-    return faults.needLoad() ? Long.MAX_VALUE : spec.duration().plus(timeToRead()).toMillis();
+    long more = Math.max(timeToRead().toMillis(), timeToExercise().toMillis());
+    return faults.needLoad() ? Long.MAX_VALUE : spec.duration().toMillis() + more;
+  }
+
+  /**
+   * For how long the load may go on, until every ingredient has worked and enough has committed.
+   */
+  private Duration timeToExercise() {
+    Facts facts = keeper.facts();
+    return facts.part(Exercise.NONE).shortfall(facts.part(Witnesses.NONE).committed()).isEmpty()
+        ? Duration.ZERO
+        : spec.maxPause();
   }
 
   /** For how long the load may go on, to make up reads. Readers' delays add up over a long run. */

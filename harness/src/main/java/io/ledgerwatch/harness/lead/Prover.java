@@ -6,6 +6,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Ending;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.facts.Exercise;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Owed;
@@ -152,6 +153,7 @@ final class Prover {
                   Math.ceil(needed),
                   keeper.view().gauges().pace().advice(witnesses.holdup()))));
     }
+    gaps.addAll(keeper.facts().part(Exercise.NONE).shortfall(counts.committed()));
     return gaps;
   }
 }

@@ -9,6 +9,7 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.exhibit.StatementExhibit;
 import io.ledgerwatch.harness.check.SideCheck;
+import io.ledgerwatch.harness.facts.Exercise;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Statements;
@@ -16,7 +17,9 @@ import io.ledgerwatch.harness.facts.Statements.Asked;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -38,10 +41,17 @@ final class StatementWatch implements SideCheck {
   /** A copy rests this many times as long as its routine statements take, whatever their number. */
   private static final int ROUTINE_REST_FACTOR = 20;
 
+  /** For so long the close asks again if a statement has lost its subjects on every copy. */
+  private static final long SUBJECT_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final Loop loop;
   private final FactKeeper keeper;
   private final String copy;
   private final List<Task> tasks;
+
+  /** By name, the latest heartbeat at which any copy's answers were compared. */
+  private final Map<String, Long> comparedAt;
+
   private @Nullable CompletableFuture<Void> unwanted;
   private @Nullable Task running;
   private long askedAt;
@@ -51,6 +61,7 @@ final class StatementWatch implements SideCheck {
   /** The heartbeat that a transaction must show to count for the close; 0 until then. */
   private long owed;
 
+  private long owedAt;
   private long askedFor;
 
   private final class Task {
@@ -66,7 +77,12 @@ final class StatementWatch implements SideCheck {
   }
 
   private StatementWatch(
-      Loop loop, FactKeeper keeper, String copy, List<BankStatement> statements) {
+      Loop loop,
+      FactKeeper keeper,
+      String copy,
+      List<BankStatement> statements,
+      Map<String, Long> comparedAt) {
+    this.comparedAt = comparedAt;
     this.loop = loop;
     this.keeper = keeper;
     this.copy = copy;
@@ -77,18 +93,23 @@ final class StatementWatch implements SideCheck {
   }
 
   static List<StatementWatch> start(Loop loop, FactKeeper keeper, List<BankStatement> statements) {
+    if (!statements.isEmpty()) {
+      keeper.learn(Exercise.owing(statements.stream().map(BankStatement::name).toList(), 0));
+    }
+    Map<String, Long> comparedAt = new HashMap<>();
     return statements.stream()
         .collect(Collectors.groupingBy(BankStatement::copy, TreeMap::new, Collectors.toList()))
         .entrySet()
         .stream()
-        .map(each -> new StatementWatch(loop, keeper, each.getKey(), each.getValue()))
+        .map(each -> new StatementWatch(loop, keeper, each.getKey(), each.getValue(), comparedAt))
         .toList();
   }
 
   @Override
   public void owe(long window) {
     owed = window;
-    restsUntil = loop.nanoTime();
+    owedAt = loop.nanoTime();
+    restsUntil = owedAt;
     for (Task task : tasks) {
       task.done = false;
       task.dueAt = restsUntil;
@@ -203,7 +224,17 @@ final class StatementWatch implements SideCheck {
       gaveNone(task, "it does not show the last heartbeat");
       return;
     }
-    task.done = askedFor > 0 && askedFor == owed;
+    String name = task.statement.name();
+    if (reply.answers().size() > 1) {
+      if (!comparedAt.containsKey(name)) {
+        keeper.learn(Exercise.worked(name));
+      }
+      comparedAt.merge(name, shown.ordinal(), Math::max);
+    }
+    // A subscriber that is being loaded anew, for example, has no subject for a moment.
+    boolean lacksItsSubject =
+        comparedAt.getOrDefault(name, owed) < owed && loop.nanoTime() - owedAt < SUBJECT_WAIT_NANOS;
+    task.done = askedFor > 0 && askedFor == owed && !lacksItsSubject;
     boolean closed = task.done && tasks.stream().allMatch(one -> one.done);
     if (closed || loop.nanoTime() - toldAt > LEAST_REST_NANOS) {
       toldAt = loop.nanoTime();

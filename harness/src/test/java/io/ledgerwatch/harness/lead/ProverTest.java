@@ -12,6 +12,7 @@ import io.ledgerwatch.audit.RunState.Ending;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.Verdict;
+import io.ledgerwatch.harness.facts.Exercise;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.HistoryCoverage;
 import io.ledgerwatch.harness.facts.Proof;
@@ -64,6 +65,26 @@ class ProverTest {
   void nothingPassesWithout(Consumer<Close> change) {
     change.accept(close);
     assertThat(close.finish(8)).isEmpty();
+  }
+
+  @Test
+  void anIngredientThatNeverWorkedAndTooFewTransfersEachBarAPass() {
+    close.keeper.learn(Exercise.owing(List.of("vacuum", "merge", "reindex"), 101));
+    close.keeper.learn(Exercise.failed("merge", "busy"));
+    close.keeper.learn(Exercise.failed("reindex", "no lock"));
+    close.keeper.learn(Exercise.worked("merge"));
+
+    assertThat(close.finish(2).orElseThrow().reasons().toString())
+        .contains("\"reindex\" failed every time: no lock", "\"vacuum\" never ran", "100 transfers")
+        .doesNotContain("merge");
+  }
+
+  @Test
+  void aLoadThatHasDoneAllThatItOwesPasses() {
+    close.keeper.learn(Exercise.owing(List.of("vacuum"), 100));
+    close.keeper.learn(Exercise.worked("vacuum"));
+
+    assertThat(close.finish(2)).contains(Close.PASS);
   }
 
   @Test

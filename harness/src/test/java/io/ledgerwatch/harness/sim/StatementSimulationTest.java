@@ -33,7 +33,12 @@ class StatementSimulationTest {
     /** As with one damaged index among many, which no try under load happens to pick. */
     WRONG_OF_ONE_SUBJECT,
     SILENT_AFTER_THE_LOAD,
-    STALE_AFTER_THE_LOAD
+    STALE_AFTER_THE_LOAD,
+    NEVER_HAS_A_SUBJECT,
+    /** Its first comes when the plan's duration is over, so the load must go on. */
+    HAS_A_SUBJECT_LATE,
+    /** It is wrong once its subject is back. */
+    LOSES_ITS_SUBJECT_AT_THE_CLOSE
   }
 
   @ParameterizedTest
@@ -46,6 +51,7 @@ class StatementSimulationTest {
     private final Manner manner;
     private @Nullable String firstMarker;
     private int tries;
+    private int triesAtTheClose;
 
     Asking(long seed, Manner manner) {
       super(seed, false);
@@ -90,8 +96,16 @@ class StatementSimulationTest {
       if (ofEachSubject && manner == Manner.SILENT_AFTER_THE_LOAD) {
         throw new StoreException(StoreException.Kind.UNAVAILABLE, "no time");
       }
+      boolean losing = manner == Manner.LOSES_ITS_SUBJECT_AT_THE_CLOSE && ofEachSubject;
+      boolean early = states().stream().allMatch(one -> one.loadMillis() < 12_000);
+      if (manner == Manner.NEVER_HAS_A_SUBJECT
+          || (manner == Manner.HAS_A_SUBJECT_LATE && early)
+          || (losing && ++triesAtTheClose < 4)) {
+        return new Reply(marker(), List.of());
+      }
       boolean wrong =
-          (manner == Manner.WRONG_ONCE_UNDER_LOAD && tries == 5)
+          losing
+              || (manner == Manner.WRONG_ONCE_UNDER_LOAD && tries == 5)
               || (manner == Manner.WRONG_OF_ONE_SUBJECT && ofEachSubject);
       return reply(
           manner == Manner.STALE_AFTER_THE_LOAD ? firstMarker : marker(), wrong ? "6" : "7");
@@ -105,11 +119,17 @@ class StatementSimulationTest {
     @Override
     public void judge(RunState report) {
       switch (manner) {
-        case SOUND -> {
+        case SOUND, HAS_A_SUBJECT_LATE -> {
           requirePass(report);
+          assertThat(report.loadMillis() >= 12_000).isEqualTo(manner == Manner.HAS_A_SUBJECT_LATE);
           assertThat(report.checkedThrough()).containsKey(Check.STATEMENT);
         }
-        case WRONG_ONCE_UNDER_LOAD, WRONG_OF_ONE_SUBJECT -> {
+        case NEVER_HAS_A_SUBJECT ->
+            assertThat(report.ending().reasons())
+                .extracting(Reason::text)
+                .containsExactly(
+                    "The ingredient \"odd\" never ran, or never had anything to work on.");
+        case WRONG_ONCE_UNDER_LOAD, WRONG_OF_ONE_SUBJECT, LOSES_ITS_SUBJECT_AT_THE_CLOSE -> {
           assertThat(report.findings())
               .extracting(Finding::id)
               .containsExactly("wrong-statement-odd");
