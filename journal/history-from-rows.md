@@ -13,7 +13,7 @@ The SQL adapters read the WAL or the binlog. That takes rights which managed ser
 
 With the fourth, the journal holds exactly the commits that have no position, so there are no holes, and a replica's snapshot finds what to undo by reading the whole table. Ids only have to rise. A store with no global sequence can therefore take them from a clock, and would change only the order within a cut. Trimming is one `DELETE`, and a lost cut shows as a gap in the positions.
 
-The price is that each body is written twice, and that a heartbeat's work grows with the rate. The third option was not built again, so the two were not timed side by side.
+The price is that each body is written twice, and that a heartbeat's work grows with the rate, until [a backlog is moved in parts](bugs/journal-backlog.md). The third option was not built again, so the two were not timed side by side.
 
 ## Four traps, each with a test
 

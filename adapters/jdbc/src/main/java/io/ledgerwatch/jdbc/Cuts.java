@@ -6,9 +6,13 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -16,14 +20,16 @@ import java.util.function.Consumer;
  *
  * <p>A heartbeat moves all commits that it sees in the {@link Journal} into this table. A row has
  * one line for each position above {@code previous_id} and through {@code id}. The cut commits with
- * the heartbeat, so neither a failover nor an unknown outcome can separate the two, and the lock on
- * the heartbeat's row keeps cuts in single file.
+ * the heartbeat, so neither a failover nor an unknown outcome can separate the two. A backlog is
+ * first moved by cuts that have no heartbeat. The lock on the last row keeps all cuts in single
+ * file.
  */
 public record Cuts(String table) {
   private static final int COMMITS_PER_CUT_ROW = 256;
   private static final int COMMITS_PER_QUERY = 16_384;
+  private static final int COMMITS_PER_SEARCH = 1_024;
 
-  private record CutRow(long id, long previousId, String body) {}
+  record CutRow(long id, long previousId, String body) {}
 
   /** Gives the empty tables their first position. */
   public void begin(Connection connection) throws SQLException {
@@ -32,9 +38,63 @@ public record Cuts(String table) {
 
   /** Gives positions to the commits that are visible, and then to the heartbeat that calls this. */
   void cut(Connection connection, Journal journal, List<RowImages> heartbeat) throws SQLException {
-    long newest = newest(connection);
+    long newest = lockLast(connection);
     List<String> lines = new ArrayList<>(journal.take(connection));
     lines.add(RowImages.encode(heartbeat));
+    append(connection, newest, lines);
+  }
+
+  /** Gives positions to the oldest commits of a journal that is too long for a heartbeat. */
+  void cutOldest(Connection connection, Journal journal) throws SQLException {
+    long newest = lockLast(connection);
+    append(connection, newest, journal.takeOldest(connection));
+  }
+
+  /** The row that ends at a position. */
+  Optional<CutRow> endingAt(Connection connection, long position) throws SQLException {
+    String query = "SELECT id, previous_id, body FROM " + table + " WHERE id = ?";
+    return Sql.list(connection, Cuts::row, query, position).stream().findFirst();
+  }
+
+  /** Those of some lines that no cut above a position has. It stops once it has found them all. */
+  Set<String> lackedAbove(Connection connection, long position, Set<String> lines)
+      throws SQLException {
+    Set<String> lacked = new HashSet<>(lines);
+    String query = "SELECT body FROM " + table + " WHERE id > ? AND id <= ?";
+    long newest = newest(connection);
+    for (long from = position; from < newest && !lacked.isEmpty(); from += COMMITS_PER_SEARCH) {
+      Sql.each(
+          connection,
+          row -> row.getString(1).lines().forEach(lacked::remove),
+          query,
+          from,
+          from + COMMITS_PER_SEARCH);
+    }
+    return lacked;
+  }
+
+  /** Gives the highest position, which no other transaction can then raise. */
+  private long lockLast(Connection connection) throws SQLException {
+    // It changes nothing. Not every database can lock a row by a query.
+    String lock = "UPDATE " + table + " SET previous_id = ? WHERE id = ? AND previous_id = ?";
+    String query = "SELECT id, previous_id FROM %s WHERE id = (SELECT max(id) FROM %1$s)";
+    while (true) {
+      CutRow last =
+          Sql.list(
+                  connection,
+                  row -> new CutRow(row.getLong(1), row.getLong(2), ""),
+                  query.formatted(table))
+              .stream()
+              .findFirst()
+              .orElseThrow(this::empty);
+      Sql.update(connection, lock, last.previousId, last.id, last.previousId);
+      if (newest(connection) == last.id) {
+        return last.id;
+      }
+    }
+  }
+
+  private void append(Connection connection, long newest, List<String> lines) throws SQLException {
     for (int from = 0; from < lines.size(); from += COMMITS_PER_CUT_ROW) {
       insertCut(
           connection,
@@ -67,13 +127,7 @@ public record Cuts(String table) {
       long end = Math.min(through, position + COMMITS_PER_QUERY);
       Changes page = new Changes(64);
       for (CutRow cut :
-          Sql.list(
-              connection,
-              row -> new CutRow(row.getLong(1), row.getLong(2), row.getString(3)),
-              query,
-              position,
-              end + COMMITS_PER_CUT_ROW,
-              end)) {
+          Sql.list(connection, Cuts::row, query, position, end + COMMITS_PER_CUT_ROW, end)) {
         if (cut.previousId > position) {
           break;
         }
@@ -99,13 +153,18 @@ public record Cuts(String table) {
         Math.min(position, newest(connection)));
   }
 
+  private static CutRow row(ResultSet row) throws SQLException {
+    return new CutRow(row.getLong(1), row.getLong(2), row.getString(3));
+  }
+
   private long position(Connection connection, String select) throws SQLException {
     return Sql.text(connection, "SELECT " + select.formatted(table))
         .map(Long::valueOf)
-        .orElseThrow(
-            () ->
-                new StoreException(
-                    StoreException.Kind.UNAVAILABLE, "the table " + table + " is empty"));
+        .orElseThrow(this::empty);
+  }
+
+  private StoreException empty() {
+    return new StoreException(StoreException.Kind.UNAVAILABLE, "the table " + table + " is empty");
   }
 
   private void list(CutRow cut, KeyRange range, long after, long through, Changes into) {

@@ -34,7 +34,7 @@ record DialectTrial(JdbcServer writer, JournalTables tables, Journal runs) {
       if (tries(
           faults,
           "%s, which comes from %s, failed".formatted(create, JournalTables.keysOf(table)),
-          () -> writer.write(JdbcServer.SLOW, connection -> Sql.execute(connection, create)))) {
+          () -> writer.define(create))) {
         made.add(table);
       }
     }
@@ -65,7 +65,9 @@ record DialectTrial(JdbcServer writer, JournalTables tables, Journal runs) {
     }
     if (faults.isEmpty()) {
       writer.write(JdbcServer.USUAL, new InsertedJournal(tables, false)::take);
-      tries(faults, "the dialect's key tidy failed", () -> writer.tidy(tables));
+      for (String key : List.of("tidy", "free_cuts")) {
+        tries(faults, "the dialect's key " + key + " failed", () -> writer.maintain(tables, key));
+      }
     }
     return faults;
   }

@@ -1,18 +1,28 @@
 package io.ledgerwatch.jdbc;
 
 import io.ledgerwatch.api.KeyRange;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /** A journal in which each transaction inserts one row of its own. That takes no trigger. */
 final class InsertedJournal implements Journal {
+  /** A cut deletes its commits one by one. */
+  private static final int MOST_IN_A_CUT = 2_000;
+
   private final JournalTables tables;
   private final boolean hasGate;
   private final MachineClock clock;
@@ -24,6 +34,8 @@ final class InsertedJournal implements Journal {
   }
 
   private record Entry(long id, String body) {}
+
+  private record Extent(long commits, long newest) {}
 
   @Override
   public void append(Connection connection, List<RowImages> writes) throws SQLException {
@@ -43,17 +55,40 @@ final class InsertedJournal implements Journal {
     }
   }
 
+  @Override
+  public List<String> take(Connection connection) throws SQLException {
+    atTheGate(connection, "close_gate");
+    Extent all =
+        Sql.list(
+                connection,
+                row -> new Extent(row.getLong(1), row.getLong(2)),
+                "SELECT count(*), max(id) FROM " + name())
+            .get(0);
+    if (all.commits > MOST_IN_A_CUT) {
+      throw Journal.tooLong();
+    }
+    return takeThrough(connection, all.newest);
+  }
+
+  @Override
+  public List<String> takeOldest(Connection connection) throws SQLException {
+    String query = "SELECT id FROM " + name() + " ORDER BY id " + tables.limit(MOST_IN_A_CUT);
+    List<Long> ids = Sql.list(connection, row -> row.getLong(1), query);
+    return ids.isEmpty() ? List.of() : takeThrough(connection, ids.get(ids.size() - 1));
+  }
+
   /**
    * On some databases one statement can show a commit and miss an earlier one. But whatever a
    * commit overwrote had committed before it drew its id, so a second statement shows all of that
    * for each id up to one that the first has seen.
    */
-  @Override
-  public List<String> take(Connection connection) throws SQLException {
-    atTheGate(connection, "close_gate");
-    long newest =
-        Sql.list(connection, row -> row.getLong(1), "SELECT max(id) FROM " + name()).get(0);
-    List<Entry> entries = entries(connection).stream().filter(entry -> entry.id <= newest).toList();
+  private List<String> takeThrough(Connection connection, long seen) throws SQLException {
+    List<Entry> entries =
+        Sql.list(
+            connection,
+            row -> new Entry(row.getLong(1), row.getString(2)),
+            "SELECT id, body FROM " + name() + " WHERE id <= ? ORDER BY id",
+            seen);
     // A range or a list of ids could make the server wait for rows that are not committed yet.
     try (PreparedStatement delete =
         connection.prepareStatement("DELETE FROM " + name() + " WHERE id = ?")) {
@@ -70,37 +105,73 @@ final class InsertedJournal implements Journal {
   }
 
   @Override
-  public List<RowImages> changes(Connection connection, KeyRange range) throws SQLException {
-    return changes(connection, range::contains, Integer.MAX_VALUE);
+  public List<RowImages> changes(Connection connection, KeyRange range, Set<Long> except)
+      throws SQLException {
+    return changes(connection, range::contains, Integer.MAX_VALUE, except);
   }
 
   @Override
-  public List<RowImages> changes(Connection connection, long[] keys, int most) throws SQLException {
-    return changes(
-        connection, Arrays.stream(keys).boxed().collect(Collectors.toSet())::contains, most);
+  public List<RowImages> changes(Connection connection, long[] keys, int most, Set<Long> except)
+      throws SQLException {
+    Set<Long> wanted = Arrays.stream(keys).boxed().collect(Collectors.toSet());
+    return changes(connection, wanted::contains, most, except);
   }
 
-  private List<RowImages> changes(Connection connection, LongPredicate keys, int most)
-      throws SQLException {
+  private List<RowImages> changes(
+      Connection connection, LongPredicate keys, int most, Set<Long> except) throws SQLException {
     List<RowImages> changes = new ArrayList<>();
     Sql.each(
         connection,
-        row ->
+        row -> {
+          if (!except.contains(row.getLong(1))) {
             RowImages.decode(
-                row.getString(1), key -> changes.size() < most && keys.test(key), changes::add),
-        "SELECT body FROM " + name() + " ORDER BY id");
+                row.getString(2), key -> changes.size() < most && keys.test(key), changes::add);
+          }
+        },
+        "SELECT id, body FROM " + name() + " ORDER BY id");
     return changes;
   }
 
-  List<String> bodies(Connection connection) throws SQLException {
-    return entries(connection).stream().map(Entry::body).toList();
+  @Override
+  public Set<Long> numbers(Connection connection) throws SQLException {
+    return new HashSet<>(Sql.list(connection, row -> row.getLong(1), "SELECT id FROM " + name()));
   }
 
-  private List<Entry> entries(Connection connection) throws SQLException {
+  @Override
+  public Map<Long, String> lines(Connection connection, Set<Long> numbers) throws SQLException {
+    Map<Long, String> lines = new HashMap<>();
+    long[] ids = numbers.stream().mapToLong(Long::longValue).toArray();
+    try (PreparedStatement query =
+            tables.byIds(connection, "SELECT id, body FROM " + name() + " WHERE id", ids);
+        ResultSet rows = query.executeQuery()) {
+      while (rows.next()) {
+        lines.put(rows.getLong(1), rows.getString(2));
+      }
+    }
+    return lines;
+  }
+
+  /** A commit keeps the locks of its accounts until it is visible, so any one of them tells. */
+  @Override
+  public void requireEnded(Connection writer, long number, String line) throws SQLException {
+    List<RowImages> accounts = new ArrayList<>();
+    RowImages.decode(line, SqlTable.ACCOUNT.keys()::contains, accounts::add);
+    for (RowImages account : accounts) {
+      if (account.before() != null) {
+        Sql.text(writer, tables.lockAccount(), Keys.index(account.key()));
+        return;
+      }
+    }
+  }
+
+  @Override
+  public String run(Connection connection) throws SQLException {
+    return TableClaim.holder(connection, tables).orElse("");
+  }
+
+  List<String> bodies(Connection connection) throws SQLException {
     return Sql.list(
-        connection,
-        row -> new Entry(row.getLong(1), row.getString(2)),
-        "SELECT id, body FROM " + name() + " ORDER BY id");
+        connection, row -> row.getString(1), "SELECT body FROM " + name() + " ORDER BY id");
   }
 
   private void atTheGate(Connection connection, String key) throws SQLException {

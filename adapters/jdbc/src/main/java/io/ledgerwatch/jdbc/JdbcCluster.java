@@ -43,14 +43,14 @@ final class JdbcCluster implements AutoCloseable {
             ? List.of(
                 new JdbcServer(
                     String.join(", ", settings.endpoints()),
-                    tables.dialect(),
+                    tables,
                     options,
                     new Gateways(openers)))
             : IntStream.range(0, openers.size())
                 .mapToObj(
                     i ->
                         new JdbcServer(
-                            settings.endpoints().get(i), tables.dialect(), options, openers.get(i)))
+                            settings.endpoints().get(i), tables, options, openers.get(i)))
                 .toList();
   }
 

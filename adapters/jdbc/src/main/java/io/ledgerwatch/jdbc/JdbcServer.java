@@ -24,6 +24,7 @@ final class JdbcServer implements AutoCloseable {
 
   private final String endpoint;
   private final DialectFile dialect;
+  private final String guardedCommit;
   private final Connections.Opener opener;
   private final boolean balances;
   private final Connections reads;
@@ -31,8 +32,10 @@ final class JdbcServer implements AutoCloseable {
   private final Connections transfers;
 
   JdbcServer(
-      String endpoint, DialectFile dialect, JournalOptions options, Connections.Opener opener) {
+      String endpoint, JournalTables tables, JournalOptions options, Connections.Opener opener) {
     this.endpoint = endpoint;
+    DialectFile dialect = tables.dialect();
+    guardedCommit = options.gateways() ? "" : tables.spelled("commit");
     // One gateway's name and life say nothing of the store behind them all.
     this.dialect = options.gateways() ? dialect.with("identity", "").with("life", "") : dialect;
     this.opener = opener;
@@ -72,7 +75,7 @@ final class JdbcServer implements AutoCloseable {
 
   /** Does work that only reads in one transaction, and ends that. */
   <T extends @Nullable Object> T call(Duration silence, Connections.Work<T> work) {
-    return inTransaction(reads, silence, work);
+    return inTransaction(reads, silence, work, Connection::commit);
   }
 
   /** Like {@link #call}, with no result. */
@@ -82,18 +85,46 @@ final class JdbcServer implements AutoCloseable {
 
   /** Does work that writes in one transaction, and commits that. */
   void write(Duration silence, Step step) {
-    inTransaction(bookkeeping, silence, step.asWork());
+    inTransaction(bookkeeping, silence, step.asWork(), this::commit);
+  }
+
+  /**
+   * Makes or drops something. Such a statement may commit by itself, so the role is asked first.
+   */
+  void define(String statement) {
+    Step step =
+        connection -> {
+          if (!isWritable(connection)) {
+            throw new SQLException("it takes no writes");
+          }
+          Sql.execute(connection, statement);
+        };
+    inTransaction(bookkeeping, SLOW, step.asWork(), Connection::commit);
+  }
+
+  /** Commits what has been written, unless the server is read-only, whatever the login may do. */
+  void commit(Connection connection) throws SQLException {
+    if (guardedCommit.isEmpty()) {
+      connection.commit();
+      return;
+    }
+    try {
+      Sql.execute(connection, guardedCommit);
+    } catch (SQLException e) {
+      throw connection.isClosed() ? e : inKey("commit", e);
+    }
+    connection.setAutoCommit(true); // The statement may have done that behind the driver's back.
   }
 
   private <T extends @Nullable Object> T inTransaction(
-      Connections connections, Duration silence, Connections.Work<T> work) {
+      Connections connections, Duration silence, Connections.Work<T> work, Step commit) {
     Connection connection = connections.take();
     boolean sound = false;
     try {
       limit(connection, silence);
       connection.setAutoCommit(false);
       T result = work.on(connection);
-      connection.commit();
+      commit.on(connection);
       limit(connection, USUAL);
       sound = true;
       return result;
@@ -126,12 +157,15 @@ final class JdbcServer implements AutoCloseable {
     Sql.limit(connection, (int) silence.toMillis());
   }
 
-  /** Frees the room of deleted rows. Such statements as {@code VACUUM} take no transaction. */
-  void tidy(JournalTables tables) {
+  /** Runs the statements of a key in no transaction, as such a one as {@code VACUUM} needs. */
+  void maintain(JournalTables tables, String key) {
+    if (dialect.text(key).isEmpty()) {
+      return;
+    }
     bookkeeping.call(
         connection -> {
           connection.setAutoCommit(true);
-          for (String statement : tables.statements("tidy")) {
+          for (String statement : tables.statements(key)) {
             Sql.execute(connection, statement);
           }
           return true;
@@ -213,7 +247,10 @@ final class JdbcServer implements AutoCloseable {
 
   private static SQLException inKey(String key, SQLException e) {
     return new SQLException(
-        e.getMessage() + " (in the dialect's key " + key + ")", e.getSQLState(), e);
+        e.getMessage() + " (in the dialect's key " + key + ")",
+        e.getSQLState(),
+        e.getErrorCode(),
+        e);
   }
 
   /** Work with no result. */

@@ -123,7 +123,7 @@ public abstract class JournalAdapter implements StoreAdapter {
     Set<String> faults = new LinkedHashSet<>(probe.faults());
     Access access = given.with(probe.tables());
     try (JdbcCluster cluster = new JdbcCluster(settings, access)) {
-      new TableClaim(cluster).take(faults);
+      new TableClaim(cluster).take(needs.accounts(), faults);
     } catch (StoreException | IllegalArgumentException e) {
       faults.add(String.valueOf(e.getMessage()));
     }
@@ -144,6 +144,13 @@ public abstract class JournalAdapter implements StoreAdapter {
   @Override
   public void remove(StoreSettings settings) {
     onTables(settings, TableClaim::remove);
+  }
+
+  @Override
+  public List<String> remains(StoreSettings settings) {
+    try (JdbcCluster cluster = cluster(settings)) {
+      return new TableClaim(cluster).remains();
+    }
   }
 
   private void onTables(StoreSettings settings, Consumer<TableClaim> step) {

@@ -5,12 +5,12 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.StoreException;
-import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.SqlSnapshot;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A reader may show a commit long before the writer does, and so long before any heartbeat gives
  * that commit a position. So a reader's snapshot is given as it was at its last cut: the commits
- * that have no position yet are undone. The writer's snapshot is given as it is. Undoing there
- * would hide the commits of a second writer, which no heartbeat ever cuts.
+ * that have no position yet are undone, apart from the {@link KeptCommits}, which never get one.
+ * The writer's snapshot is given as it is. Undoing there would hide the commits of a second writer,
+ * which no heartbeat ever cuts.
  */
 final class JournalSnapshot extends ForwardingSnapshot {
   /** A read of single rows holds no more changes than this, however late the heartbeats are. */
@@ -30,27 +31,29 @@ final class JournalSnapshot extends ForwardingSnapshot {
 
   private final SqlSnapshot raw;
   private final Journal journal;
+  private final KeptCommits.InSnapshot kept;
 
-  private JournalSnapshot(SqlSnapshot raw, Journal journal) {
+  private JournalSnapshot(SqlSnapshot raw, Journal journal, KeptCommits kept) {
     super(raw);
     this.raw = raw;
     this.journal = journal;
+    this.kept = kept.in(raw.server());
   }
 
-  static Snapshots.Snapshot of(SqlSnapshot raw, Journal journal) {
-    return raw.isPrefix() ? new JournalSnapshot(raw, journal) : raw;
+  static Snapshots.Snapshot of(SqlSnapshot raw, Journal journal, KeptCommits kept) {
+    return raw.isPrefix() ? new JournalSnapshot(raw, journal, kept) : raw;
   }
 
   @Override
   public CompletableFuture<Rows> read(long[] keys) {
-    return uncut(connection -> changesOf(connection, keys))
+    return uncut((connection, except) -> changesOf(connection, keys, except))
         .thenCompose(uncut -> raw.read(keys).thenApply(uncut::undoEach));
   }
 
   /** A row that an undone commit deleted is put back in its place among the others. */
   @Override
   public CompletableFuture<Void> scan(KeyRange range, Consumer<Rows> pages) {
-    return uncut(connection -> journal.changes(connection, range))
+    return uncut((connection, except) -> journal.changes(connection, range, except))
         .thenCompose(
             uncut ->
                 raw.scan(range, page -> pages.accept(uncut.undoPage(page)))
@@ -64,18 +67,28 @@ final class JournalSnapshot extends ForwardingSnapshot {
   }
 
   /** It is read for each call, since a check may have moved the snapshot on. */
-  private CompletableFuture<Uncut> uncut(Connections.Work<List<RowImages>> changes) {
-    return raw.ask(connection -> new Uncut(RowImages.net(changes.on(connection))));
+  private CompletableFuture<Uncut> uncut(ChangeQuery query) {
+    return raw.ask(
+        connection -> {
+          List<RowImages> all = query.on(connection, Set.of());
+          Set<Long> except = all.isEmpty() ? Set.of() : kept.numbers(connection);
+          return new Uncut(RowImages.net(except.isEmpty() ? all : query.on(connection, except)));
+        });
   }
 
-  private List<RowImages> changesOf(Connection connection, long[] keys) throws SQLException {
-    List<RowImages> changes = journal.changes(connection, keys, MOST_CHANGES);
+  private List<RowImages> changesOf(Connection connection, long[] keys, Set<Long> except)
+      throws SQLException {
+    List<RowImages> changes = journal.changes(connection, keys, MOST_CHANGES, except);
     if (changes.size() == MOST_CHANGES) {
       throw new StoreException(
           StoreException.Kind.UNAVAILABLE,
           "too many commits are waiting for a heartbeat to give them a position");
     }
     return changes;
+  }
+
+  private interface ChangeQuery {
+    List<RowImages> on(Connection connection, Set<Long> except) throws SQLException;
   }
 
   /** The net changes that are still to be undone. */

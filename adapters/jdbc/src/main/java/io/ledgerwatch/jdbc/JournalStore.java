@@ -15,6 +15,7 @@ import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.kit.Answerers;
 import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.SqlSnapshot;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -44,6 +45,7 @@ public final class JournalStore extends ForwardingStore implements Pins {
 
   private final JdbcCluster cluster;
   private final Cuts cuts;
+  private final CurrentRun run;
   private final JournalWriter heartbeats;
   private final Map<String, Copy> copies = new HashMap<>();
   private final Pool trims = new Pool("trim", 1, JdbcServer.QUICK);
@@ -55,7 +57,9 @@ public final class JournalStore extends ForwardingStore implements Pins {
       Pool questions,
       Pool history,
       SharedQuestion<Long> newest,
-      SharedQuestion<CopyState> state) {}
+      SharedQuestion<CopyState> state,
+      KeptCommits kept,
+      ShownRoles roles) {}
 
   public JournalStore(Store rows, StoreSettings settings, Access access) {
     this(rows, new JdbcCluster(settings, access));
@@ -65,6 +69,7 @@ public final class JournalStore extends ForwardingStore implements Pins {
     super(rows);
     this.cluster = cluster;
     cuts = cluster.tables().cuts();
+    run = new CurrentRun(cluster);
     heartbeats = new JournalWriter(cluster, Style.CONDITIONAL, List.of());
     for (String name : rows.copies()) {
       JdbcServer server = cluster.servers().get(copies.size());
@@ -72,15 +77,19 @@ public final class JournalStore extends ForwardingStore implements Pins {
         server.reads().watchForABalancer(System::nanoTime);
       }
       Pool questions = new Pool(name + "-position", 2, JdbcServer.QUICK);
+      ShownRoles roles = new ShownRoles();
       copies.put(
           name,
           new Copy(
               server,
               questions,
               new Pool(name + "-history", 4, JdbcServer.USUAL),
-              new SharedQuestion<>(questions, () -> server.call(JdbcServer.QUICK, cuts::newest)),
+              new SharedQuestion<>(questions, () -> read(server, JdbcServer.QUICK, cuts::newest)),
               new SharedQuestion<>(
-                  questions, () -> server.call(JdbcServer.QUICK, on -> stateOf(server, on)))));
+                  questions,
+                  () -> read(server, JdbcServer.QUICK, on -> stateOf(server, roles, on))),
+              new KeptCommits(cluster, server),
+              roles));
     }
   }
 
@@ -128,7 +137,14 @@ public final class JournalStore extends ForwardingStore implements Pins {
 
   @Override
   public CompletableFuture<Long> newest(String name) {
-    return copy(name).newest.ask();
+    Copy copy = copy(name);
+    return copy.newest
+        .ask()
+        .thenApply(
+            newest -> {
+              copy.kept.hear(newest);
+              return newest;
+            });
   }
 
   @Override
@@ -141,11 +157,9 @@ public final class JournalStore extends ForwardingStore implements Pins {
     return Optional.of(
         (name, range, after, through, pages) -> {
           Copy copy = copy(name);
-          return copy.history.run(
-              () ->
-                  copy.server.run(
-                      JdbcServer.USUAL,
-                      connection -> cuts.changes(connection, range, after, through, pages)));
+          JdbcServer.Step list =
+              connection -> cuts.changes(connection, range, after, through, pages);
+          return copy.history.run(() -> read(copy.server, JdbcServer.USUAL, list.asWork()));
         });
   }
 
@@ -162,7 +176,26 @@ public final class JournalStore extends ForwardingStore implements Pins {
         name ->
             raw.open(name)
                 .thenCompose(snapshot -> ifOfTheSameServer(copy(name), (SqlSnapshot) snapshot))
-                .thenApply(snapshot -> JournalSnapshot.of(snapshot, cluster.journal())));
+                .thenApply(snapshot -> inItsRole(copy(name), snapshot)));
+  }
+
+  private Snapshots.Snapshot inItsRole(Copy copy, SqlSnapshot rows) {
+    synchronized (copy.roles) {
+      copy.roles.noteSnapshot(!rows.isPrefix());
+    }
+    return JournalSnapshot.of(rows, cluster.journal(), copy.kept);
+  }
+
+  /** The opening waits for each listed server, but cannot wait for all behind a balancer. */
+  private <T> T read(JdbcServer server, Duration silence, Connections.Work<T> work) {
+    return server.call(
+        silence,
+        connection -> {
+          if (server.balances()) {
+            run.requireOn(server, connection);
+          }
+          return work.on(connection);
+        });
   }
 
   /**
@@ -202,7 +235,7 @@ public final class JournalStore extends ForwardingStore implements Pins {
           cluster.writer().write(JdbcServer.USUAL, connection -> cuts.trim(connection, version));
           if (System.nanoTime() - tidiedAt > BETWEEN_TIDYINGS.toNanos()) {
             tidiedAt = System.nanoTime();
-            cluster.writer().tidy(cluster.tables());
+            cluster.writer().maintain(cluster.tables(), "tidy");
           }
           return 0.0;
         });
@@ -226,15 +259,21 @@ public final class JournalStore extends ForwardingStore implements Pins {
    * The journal is replicated like any table, so no failover or restart replaces a history. A
    * writer that becomes a reader legally goes back to its last cut, and so begins a new life.
    */
-  private CopyState stateOf(JdbcServer server, Connection connection) throws SQLException {
+  private CopyState stateOf(JdbcServer server, ShownRoles roles, Connection connection)
+      throws SQLException {
     String start = server.balances() ? "" : server.ask(connection, "life");
-    OptionalLong term = start.isEmpty() ? OptionalLong.empty() : server.term(connection);
-    String life = term.isPresent() ? start + " writing" : start;
+    OptionalLong term = server.term(connection);
+    String life = term.isPresent() && !start.isEmpty() ? start + " writing" : start;
     String tail = life.isEmpty() ? "" : life + " " + term.orElse(-1);
     CopyState own =
         new CopyState(
             life, tail, JournalTables.JOURNAL, cuts.start(connection), server.mayGoBack());
-    return server.reads().stateOfAMember(own.begunAt(0));
+    synchronized (roles) {
+      if (roles.hidesAChange(start, term.isPresent())) {
+        server.reads().waver();
+      }
+      return server.reads().stateOfAMember(own.begunAt(0));
+    }
   }
 
   private Copy copy(String name) {

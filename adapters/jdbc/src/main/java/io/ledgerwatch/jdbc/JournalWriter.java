@@ -37,6 +37,7 @@ import java.util.stream.IntStream;
 final class JournalWriter implements SqlWriter {
   static final long HEARTBEAT = Keys.of(Keys.MARKERS, 0);
   private static final Duration COMMIT_WAIT = Duration.ofSeconds(1);
+  private static final Duration CATCHING_UP = Duration.ofSeconds(2);
   private static final int FILL_ROWS = 2_000;
 
   private final JdbcCluster cluster;
@@ -150,13 +151,15 @@ final class JournalWriter implements SqlWriter {
     Connections connections = movesMoney ? server.transfers() : server.bookkeeping();
     Consumer<Commits.Status> answer = status -> answers.set(transaction, status, 0);
     Optional<SpelledTransfer> spelled = spellings.transferOf(batch, transaction);
-    if (spelled.isEmpty()) {
-      send(connections, connection -> write(connection, batch, order), answer);
+    if (order.stream().anyMatch(write -> batch.keys().get(write) == HEARTBEAT)) {
+      sendHeartbeat(server, connection -> write(connection, batch, order), answer);
+    } else if (spelled.isEmpty()) {
+      send(server, connections, connection -> write(connection, batch, order), answer);
     } else {
       spellings.use(
           spelled.get(),
           way -> {
-            send(connections, connection -> write(connection, way, spelled.get()), answer);
+            send(server, connections, connection -> write(connection, way, spelled.get()), answer);
             return answers.status(transaction).isCommitted() ? Count.WORKED : Count.failure("");
           });
     }
@@ -164,10 +167,44 @@ final class JournalWriter implements SqlWriter {
   }
 
   /**
+   * A backlog is first moved in transactions of bounded size. What they have moved stays moved if
+   * this heartbeat is refused, so the next one goes on from there.
+   */
+  private void sendHeartbeat(
+      JdbcServer server, Connections.Work<Boolean> statements, Consumer<Commits.Status> answer) {
+    JournalTables tables = cluster.tables();
+    long deadline = System.nanoTime() + CATCHING_UP.toNanos();
+    try {
+      while (!trySending(server, statements, answer) && System.nanoTime() - deadline < 0) {
+        server.write(JdbcServer.USUAL, on -> tables.cuts().cutOldest(on, cluster.journal()));
+      }
+    } catch (StoreException e) {
+      // The answer must not wait for a second call to a server that may be silent.
+      var unused = bookkeeping.run(() -> server.maintain(tables, "free_cuts"));
+      throw e;
+    }
+  }
+
+  /** False if the journal is {@link Journal#tooLong}. */
+  private boolean trySending(
+      JdbcServer server, Connections.Work<Boolean> heartbeat, Consumer<Commits.Status> answer) {
+    try {
+      send(server, server.bookkeeping(), heartbeat, answer);
+      return true;
+    } catch (StoreException e) {
+      if (e.kind() != StoreException.Kind.NOT_YET) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /**
    * A failure may leave half of the transaction open, as a lock's timeout does on MySQL. So the
    * connection is rolled back or cut off before it is used again, and before the refusal is told.
    */
   private void send(
+      JdbcServer server,
       Connections connections,
       Connections.Work<Boolean> statements,
       Consumer<Commits.Status> answer) {
@@ -178,7 +215,7 @@ final class JournalWriter implements SqlWriter {
       connection.setAutoCommit(false);
       if (statements.on(connection)) {
         answer.accept(Commits.Status.UNKNOWN);
-        commitOn(connection, answer);
+        commitOn(server, connection, answer);
         committed = true;
       }
     } catch (SQLException e) {
@@ -191,11 +228,11 @@ final class JournalWriter implements SqlWriter {
   }
 
   /** A warning may say that the standbys have not confirmed the commit, so it is then unknown. */
-  private void commitOn(Connection connection, Consumer<Commits.Status> answer)
+  private void commitOn(JdbcServer server, Connection connection, Consumer<Commits.Status> answer)
       throws SQLException {
     connection.clearWarnings();
     try {
-      connection.commit();
+      server.commit(connection);
     } catch (SQLException e) {
       if (cluster.tables().dialect().lists("refused_at_commit", e)) {
         connection.rollback();

@@ -52,6 +52,7 @@ public final class SqlAdapter extends JournalAdapter {
             "in_flight",
             "gateways",
             "atomic",
+            Recipients.OPTION,
             JournalOptions.FOLLOWED,
             JournalOptions.BALANCED);
     for (String name : List.of("tls", "ca_file", "cert_file", "key_file")) {

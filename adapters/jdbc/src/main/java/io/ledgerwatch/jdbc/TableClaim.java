@@ -1,11 +1,18 @@
 package io.ledgerwatch.jdbc;
 
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.api.kit.Retry;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -13,8 +20,8 @@ import java.util.UUID;
 /**
  * Makes, holds and removes a run's tables. They count as Ledgerwatch's only beside the table {@code
  * ledgerwatch_owner}, which is made first and dropped last. Its row 0 stands from a claim to its
- * release, so of two runs only one can hold the tables. It has a row 1 if a run made the schema,
- * and a row 2 for a {@link MachineClock}.
+ * release, so of two runs only one can hold the tables. It has a row 1 if a run made the schema, a
+ * row 2 for a {@link MachineClock}, and a row 3 with the size of the last bank.
  */
 final class TableClaim {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
@@ -37,9 +44,16 @@ final class TableClaim {
   /**
    * It adds the faults of the dialect to those known, and holds the tables only if there is none.
    */
-  void take(Set<String> faults) {
+  void take(long accounts, Set<String> faults) {
     if (exists(JournalTables.OWNER)) {
       requireQuiet();
+      requireMeant();
+      Optional<String> row = foreignRows().values().stream().findFirst();
+      if (row.isPresent()) {
+        throw new IllegalArgumentException(
+            "the tables of %s hold data that Ledgerwatch did not write, such as %s; choose another store.prefix"
+                .formatted(tables.prefix(), row.get()));
+      }
     } else {
       createOwner();
     }
@@ -47,6 +61,7 @@ final class TableClaim {
     hold(holder);
     try {
       dropData();
+      noteSize(accounts);
       if (tables.dialect().isSet("ids_by_clock")) {
         writer.write(JdbcServer.SLOW, new MachineClock(tables)::claim);
       }
@@ -76,14 +91,83 @@ final class TableClaim {
 
   void release() {
     if (exists(JournalTables.OWNER)) {
-      execute("DELETE FROM " + owner + " WHERE id = 0");
+      write("DELETE FROM " + owner + " WHERE id = 0");
     }
   }
 
+  /** A table that has anyone else's rows stays, and loses only the run's. */
   void remove() {
-    if (exists(JournalTables.OWNER)) {
-      requireQuiet();
+    if (!exists(JournalTables.OWNER)) {
+      return;
+    }
+    requireQuiet();
+    Set<SqlTable> shared = foreignRows().keySet();
+    if (shared.isEmpty()) {
       dropAll();
+      return;
+    }
+    OwnRows own = ownRows();
+    shared.forEach(table -> writer.write(JdbcServer.SLOW, on -> own.delete(on, table)));
+    dropDataExcept(shared.stream().map(SqlTable::label).toList());
+    noteSize(0);
+    release();
+  }
+
+  /** Says what {@link #remove} has left, and why. */
+  List<String> remains() {
+    return exists(JournalTables.OWNER)
+        ? foreignRows().values().stream()
+            .map(row -> "But %s is not a run's, so that table and %s stay.".formatted(row, owner))
+            .toList()
+        : List.of();
+  }
+
+  static Optional<String> holder(Connection connection, JournalTables tables) throws SQLException {
+    return Sql.text(
+        connection, "SELECT body FROM " + tables.name(JournalTables.OWNER) + " WHERE id = 0");
+  }
+
+  /** One row of each table that has any. */
+  private Map<SqlTable, String> foreignRows() {
+    OwnRows own = ownRows();
+    Map<SqlTable, String> rows = new EnumMap<>(SqlTable.class);
+    for (SqlTable table : SqlTable.values()) {
+      if (exists(table.label())) {
+        writer
+            .call(JdbcServer.SLOW, on -> own.foreign(on, table))
+            .ifPresent(row -> rows.put(table, row));
+      }
+    }
+    return rows;
+  }
+
+  /** Earlier releases noted no size. */
+  private OwnRows ownRows() {
+    String query = "SELECT body FROM " + owner + " WHERE id = 3";
+    return new OwnRows(
+        tables,
+        writer
+            .call(JdbcServer.SLOW, on -> Sql.text(on, query))
+            .map(Long::valueOf)
+            .orElse(Keys.FIRST_STRAY));
+  }
+
+  private void noteSize(long accounts) {
+    writer.write(
+        JdbcServer.SLOW,
+        on -> {
+          Sql.update(on, "DELETE FROM " + owner + " WHERE id = 3");
+          Sql.update(
+              on, "INSERT INTO " + owner + " (id, body) VALUES (3, ?)", Long.toString(accounts));
+        });
+  }
+
+  /** It comes before any row is written. A standby may have slots of its own. */
+  private void requireMeant() {
+    if (tables.dialect().isSet("publications")) {
+      JdbcServer.Step check = on -> Recipients.requireMeant(on, owner, cluster.access().options());
+      writer.run(JdbcServer.USUAL, check);
+      Pool.askEach(cluster.servers(), server -> server.call(JdbcServer.USUAL, check.asWork()));
     }
   }
 
@@ -97,17 +181,24 @@ final class TableClaim {
     }
     // The schema may be there already, or the login may have been given one that it cannot make.
     String schemaFailure = attempt("create_schema");
+    boolean madeSchema = schemaFailure.isEmpty() && !tables.spelled("create_schema").isEmpty();
     try {
       execute(tables.create(JournalTables.OWNER));
-      if (schemaFailure.isEmpty()) {
-        execute("INSERT INTO " + owner + " (id, body) VALUES (1, 'a run made the schema')");
-      }
     } catch (StoreException e) {
       throw new IllegalArgumentException(
           "cannot make the table %s, which comes from %s: %s%s"
               .formatted(
                   owner, JournalTables.keysOf(JournalTables.OWNER), e.getMessage(), schemaFailure),
           e);
+    }
+    try {
+      requireMeant();
+      if (madeSchema) {
+        write("INSERT INTO " + owner + " (id, body) VALUES (1, 'a run made the schema')");
+      }
+    } catch (StoreException | IllegalArgumentException e) {
+      dropOwner(madeSchema);
+      throw e;
     }
   }
 
@@ -144,9 +235,7 @@ final class TableClaim {
   }
 
   private Optional<String> holderOn(JdbcServer server) {
-    return server.call(
-        JdbcServer.USUAL,
-        connection -> Sql.text(connection, "SELECT body FROM " + owner + " WHERE id = 0"));
+    return server.call(JdbcServer.USUAL, connection -> holder(connection, tables));
   }
 
   private void requireQuiet() {
@@ -178,15 +267,23 @@ final class TableClaim {
         writer.call(
             JdbcServer.SLOW,
             connection -> Sql.text(connection, "SELECT body FROM " + owner + " WHERE id = 1"));
+    dropOwner(madeSchema.isPresent());
+  }
+
+  private void dropOwner(boolean madeSchema) {
     execute("DROP TABLE " + owner);
-    if (madeSchema.isPresent()) {
+    if (madeSchema) {
       attempt("drop_schema"); // It stays if it holds anything else.
     }
   }
 
   private void dropData() {
+    dropDataExcept(List.of());
+  }
+
+  private void dropDataExcept(List<String> staying) {
     JournalTables.DATA.stream()
-        .filter(this::exists)
+        .filter(table -> !staying.contains(table) && exists(table))
         .forEach(table -> execute("DROP TABLE " + tables.name(table)));
   }
 
@@ -220,9 +317,13 @@ final class TableClaim {
     }
   }
 
+  private void write(String statement) {
+    writer.write(JdbcServer.SLOW, connection -> Sql.execute(connection, statement));
+  }
+
   private void execute(String statement) {
     try {
-      writer.write(JdbcServer.SLOW, connection -> Sql.execute(connection, statement));
+      writer.define(statement);
     } catch (StoreException e) {
       throw new StoreException(e.kind(), statement.strip() + " failed on " + e.getMessage(), e);
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
@@ -21,11 +22,14 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,6 +86,66 @@ class OtherDatabaseTest {
     Sql.execute(administrator, "CREATE SCHEMA bank");
     claimTwiceAndRemove();
     assertThat(schema()).contains("BANK");
+  }
+
+  @Test
+  void aSchemaIsKeptIfTheDialectMakesNone() throws Exception {
+    Sql.execute(administrator, "CREATE SCHEMA bank");
+    StoreSettings settings = settings("create_schema =");
+    adapter.claim(settings, NEEDS);
+    adapter.remove(settings);
+    assertThat(schema()).contains("BANK");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"account VALUES (3, 5)", "receipt VALUES (9, 'an invoice')"})
+  void aUsersRowStopsTheNextRunAndOutlastsTheRemovalOfTheRunsOwn(String row) throws Exception {
+    StoreSettings settings = settings("");
+    String table = "bank." + row.substring(0, row.indexOf(' '));
+    adapter.claim(settings, NEEDS);
+    adapter.release(settings);
+    Sql.execute(administrator, "INSERT INTO " + table + " VALUES (2, '100')");
+    Sql.execute(administrator, "INSERT INTO bank." + row);
+
+    assertThatThrownBy(() -> adapter.claim(settings, NEEDS))
+        .hasMessageContainingAll("did not write", table);
+    adapter.remove(settings);
+    assertThat(Sql.list(administrator, left -> left.getLong(1), "SELECT id FROM " + table))
+        .singleElement()
+        .isNotEqualTo(2L);
+    assertThat(adapter.remains(settings)).singleElement().asString().contains(table);
+
+    Sql.execute(administrator, "DELETE FROM " + table);
+    claimTwiceAndRemove();
+    assertThat(schema()).isEmpty();
+  }
+
+  @Test
+  void aBacklogIsMovedInPartsThatStayMovedIfTheHeartbeatFails() throws Exception {
+    StoreSettings settings = settings("");
+    adapter.claim(settings, NEEDS);
+    for (int commit = 1; commit <= 4_500; commit++) {
+      Sql.update(administrator, "INSERT INTO bank.journal (body) VALUES (?)", "0,~," + commit);
+    }
+    Sql.execute(administrator, "ALTER TABLE bank.cut ADD CONSTRAINT early CHECK (id < 4000)");
+    try (Store store = adapter.open(settings)) {
+      Transactions heartbeat = insert(Keys.of(Keys.MARKERS, 0), "1");
+      assertThat(store.commit(heartbeat).join().status(0)).isEqualTo(Commits.Status.REFUSED);
+      assertThat(store.newest("primary").join()).isEqualTo(2_001);
+
+      Sql.execute(administrator, "ALTER TABLE bank.cut DROP CONSTRAINT early");
+      for (int tries = 0; tries < 3 && store.newest("primary").join() < 4_502; tries++) {
+        store.commit(heartbeat).join();
+      }
+      List<String> values = new ArrayList<>();
+      Consumer<Changes> list =
+          page ->
+              IntStream.range(0, page.size())
+                  .forEach(i -> values.add(new String(page.after().get(i), UTF_8)));
+      store.history().orElseThrow().changes("primary", KeyRange.single(0), 1, 4_502, list).join();
+      assertThat(values)
+          .isEqualTo(IntStream.rangeClosed(1, 4_500).mapToObj(Integer::toString).toList());
+    }
   }
 
   @Test

@@ -1,8 +1,8 @@
 package io.ledgerwatch.mariadb;
 
 import io.ledgerwatch.api.Ingredient;
+import io.ledgerwatch.jdbc.DialectFile;
 import io.ledgerwatch.mariadb.server.Database;
-import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
@@ -23,16 +23,13 @@ record TransactionBounds(String begin, List<String> prepare, String commit, List
   /** The error for a setting's wrong value, with which {@link #ofSuperuser} declines to commit. */
   static final int DECLINED = 1231;
 
-  /**
-   * For a login that may override {@code read_only}. Turning {@code autocommit} on commits, and is
-   * the only way in which both servers test and commit in one statement. The setting cannot change
-   * during a statement that locks a table for update, though it locks no row.
-   */
+  private static final String GUARDED_COMMIT = DialectFile.bundled("mysql").text("commit");
+
+  /** For a login that may override {@code read_only}. The journal commits in the same way. */
   static TransactionBounds ofSuperuser(Database database) {
     return new TransactionBounds(
         "SET autocommit = 0",
-        "SET @@autocommit = (SELECT count(*) + if(%s, 1, -1) FROM %s WHERE false FOR UPDATE)"
-            .formatted(Product.WRITABLE, database.name(SqlTable.MARKER)),
+        GUARDED_COMMIT.replace("{ledgerwatch_owner}", database.name(SqlTable.MARKER)),
         List.of("ROLLBACK", "SET autocommit = 1"));
   }
 

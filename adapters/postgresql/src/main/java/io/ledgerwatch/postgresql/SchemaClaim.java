@@ -6,6 +6,7 @@ import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Retry;
 import io.ledgerwatch.jdbc.JournalVariant;
+import io.ledgerwatch.jdbc.Recipients;
 import io.ledgerwatch.postgresql.client.FoundTable;
 import io.ledgerwatch.postgresql.client.Inventory;
 import io.ledgerwatch.postgresql.client.Members;
@@ -208,7 +209,7 @@ final class SchemaClaim implements AutoCloseable {
           "an Aurora reader does not say how much of the WAL it has; list only the writer"
               + JournalVariant.ADVICE);
     }
-    Recipients.requireMeant(connection, layout, options, false);
+    requireMeant(connection, false);
     return Room.on(connection);
   }
 
@@ -260,16 +261,21 @@ final class SchemaClaim implements AutoCloseable {
       throw foreign(row.get());
     }
     boolean tablesAreNew = relations.isEmpty();
-    Recipients.requireMeant(connection, layout, options, tablesAreNew);
+    requireMeant(connection, tablesAreNew);
     if (!settings.owned()) {
       Publication.of(layout).drop(connection);
     }
     new PostgresSchema(layout).create(connection, options);
     // An event trigger may have added the new tables to a publication.
-    Recipients.requireMeant(connection, layout, options, tablesAreNew);
+    requireMeant(connection, tablesAreNew);
     if (rows.any(connection)) {
       requireNoneHeld(rows.delete(connection));
     }
+  }
+
+  private void requireMeant(Connection connection, boolean tablesAreNew) throws SQLException {
+    String quoted = SchemaNames.quote(layout.schema());
+    Recipients.requireMeant(connection, quoted, layout.runName(), options.all(), tablesAreNew);
   }
 
   private void requireNoneHeld(Collection<String> tables) {

@@ -6,21 +6,27 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.testing.Link;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
 
 class TriggerJournalTest extends OnASharedServer {
   private static final int ACCOUNTS = 60_000;
+  private static final long HEARTBEAT = Keys.of(Keys.MARKERS, 0);
 
   /** Each read used to fetch the whole journal, and late heartbeats then filled a worker's heap. */
   @Test
@@ -62,6 +68,54 @@ class TriggerJournalTest extends OnASharedServer {
       assertThat(store.state("primary").join().life()).isNotEqualTo(before.life());
       Bank.soon().until(() -> store.state("primary").join().equals(before));
       Bank.soon().until(() -> !isAStandbys(store));
+    } finally {
+      ADAPTER.release(settings);
+    }
+  }
+
+  @Test
+  void aBacklogIsMovedInWholeCommitsThatStayMovedIfTheHeartbeatFails() throws SQLException {
+    StoreSettings settings = server.settings("backlog/").withOptions(Map.of("journal", "true"));
+    ADAPTER.claim(settings, NEEDS);
+    try (Bank bank = new Bank(ADAPTER.open(settings))) {
+      // Every commit has written its first row before any writes its last.
+      server.execute(
+          "INSERT INTO backlog.ledgerwatch_journal (xid, kind, row_id, after)"
+              + " SELECT -n, 0, leg, n FROM generate_series(0, 1) leg, generate_series(1, 61000) n"
+              + " ORDER BY leg, n");
+      server.execute("ALTER TABLE backlog.ledgerwatch_cut ADD CONSTRAINT early CHECK (id < 60000)");
+      Bank.soon()
+          .until(
+              () ->
+                  bank.put(HEARTBEAT, null, "1") == Commits.Status.REFUSED
+                      && bank.newest("primary") == 30_001);
+
+      server.execute("ALTER TABLE backlog.ledgerwatch_cut DROP CONSTRAINT early");
+      bank.insist(HEARTBEAT, "1");
+      assertThat(bank.changes("primary", 1).stream().filter(change -> change.key() != HEARTBEAT))
+          .hasSize(122_000)
+          .allMatch(change -> change.version() == 1 + Long.parseLong(change.after()));
+    } finally {
+      ADAPTER.release(settings);
+    }
+  }
+
+  /** A client that is paused in the middle of a statement looks like this to the server. */
+  @Test
+  void aSessionThatWaitsForItsClientInTheMiddleOfACutIsEnded() throws SQLException {
+    StoreSettings settings = server.settings("stuck/").withOptions(Map.of("journal", "true"));
+    ADAPTER.claim(settings, NEEDS);
+    try (Bank bank = new Bank(ADAPTER.open(settings));
+        PostgresServer primary = PostgresServer.all(settings).get(0);
+        Connection paused = primary.dialPlainly()) {
+      paused.setAutoCommit(false);
+      Sql.execute(paused, "INSERT INTO stuck.marker VALUES (0, '0')");
+      paused
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn("COPY stuck.ledgerwatch_cut FROM STDIN");
+      bank.insist(HEARTBEAT, "1");
+      assertThat(bank.latest(HEARTBEAT)).isEqualTo("1");
     } finally {
       ADAPTER.release(settings);
     }

@@ -66,6 +66,11 @@ final class BalancerWatch {
     }
   }
 
+  void waver() {
+    oneCameBack = true;
+    turnsLeft = TURNS_TO_SETTLE;
+  }
+
   boolean isBalancing() {
     return changes() >= CHANGES_OF_A_BALANCER;
   }

@@ -122,6 +122,13 @@ public final class Connections implements AutoCloseable {
         own.historyBegan());
   }
 
+  /** Says that the endpoint has answered in some other way for a moment, as if it had strayed. */
+  public synchronized void waver() {
+    if (balancer != null) {
+      balancer.waver();
+    }
+  }
+
   synchronized String serverOf(Connection lent) {
     return current.getOrDefault(lent, "");
   }

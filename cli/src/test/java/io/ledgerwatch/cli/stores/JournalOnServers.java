@@ -30,6 +30,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -40,9 +41,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The adapter {@code sql}, call by call, on real servers. */
 abstract class JournalOnServers {
-  private static final long HEARTBEAT = Keys.of(Keys.MARKERS, 0);
-  private static final StoreAdapter.Needs NEEDS =
-      new StoreAdapter.Needs(3, 1, Duration.ZERO, Duration.ZERO);
+  static final long HEARTBEAT = Keys.of(Keys.MARKERS, 0);
+  static final StoreAdapter.Needs NEEDS =
+      new StoreAdapter.Needs(8, 1, Duration.ZERO, Duration.ZERO);
   private static final KeyRange ACCOUNTS = KeyRange.table(Keys.ACCOUNTS);
 
   @TempDir static Path folder;
@@ -104,6 +105,50 @@ abstract class JournalOnServers {
     try (Snapshots.Snapshot snapshot = snapshot("replica-1")) {
       assertThat(accounts(snapshot)).containsExactly("0:105", "1:100", "2:100");
     }
+  }
+
+  @Test
+  void aCommitThatSlipsPastAHeartbeatIsStillUndoneOnAReplica() throws Exception {
+    open(Style.CONDITIONAL, dialectWith("session ="));
+    try (Connection blocker = servers.connect(PRIMARY)) {
+      blocker.setAutoCommit(false);
+      OrdinaryLogin.sql(blocker, "INSERT INTO ledgerwatch.cut VALUES (2, 1, '-')");
+      CompletableFuture<Commits> heartbeat = store.commit(transaction(HEARTBEAT + "::1"));
+      await().atMost(Duration.ofMinutes(1)).until(() -> servers.waitersForLocks() == 1);
+      commit("0:100:90");
+      awaitOnReplica("SELECT 1 FROM ledgerwatch.account WHERE balance = 90");
+      try (Snapshots.Snapshot snapshot = snapshot("replica-1")) {
+        blocker.rollback();
+        assertThat(heartbeat.join().status(0)).isEqualTo(Commits.Status.COMMITTED);
+        awaitPosition("replica-1", 2);
+        assertThat(accounts(snapshot)).containsExactly("0:100", "1:100", "2:100");
+      }
+    }
+  }
+
+  @Test
+  void aBalancersReaderGivesNoHistoryWhileItHasAnEarlierRunsTables() throws Exception {
+    open(Style.CONDITIONAL);
+    commit("0:100:90");
+    heartbeat();
+    awaitPosition("replica-1", 3);
+    store.close();
+    boolean postgres = dialect.equals("postgresql");
+    servers.sql(REPLICA, postgres ? "SELECT pg_wal_replay_pause()" : "STOP REPLICA");
+    try {
+      StoreSettings both = servers.settings(Style.CONDITIONAL, dialect);
+      servers.adapter.release(both);
+      servers.adapter.claim(both.at(List.of(servers.endpoint(PRIMARY))), NEEDS);
+      store =
+          servers.adapter.open(
+              both.withOptions(Map.of("balanced_readers", servers.endpoint(REPLICA))));
+      assertThatThrownBy(store.newest("replica-1")::join).hasMessageContaining("earlier run");
+      assertThatThrownBy(store.state("replica-1")::join).hasMessageContaining("earlier run");
+      assertThatThrownBy(() -> changes("replica-1", 1, 3)).hasMessageContaining("earlier run");
+    } finally {
+      servers.sql(REPLICA, postgres ? "SELECT pg_wal_replay_resume()" : "START REPLICA");
+    }
+    awaitPosition("replica-1", 1);
   }
 
   @Test
@@ -315,12 +360,19 @@ abstract class JournalOnServers {
     return connection;
   }
 
-  private static void awaitOnReplica(String query) {
+  void awaitPosition(String copy, long position) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .until(() -> store.newest(copy).join() == position);
+  }
+
+  static void awaitOnReplica(String query) {
     await().atMost(Duration.ofMinutes(1)).until(() -> !servers.sql(REPLICA, query).isEmpty());
   }
 
   /** Each write is {@code key:expected:value}, where an empty value is no row. */
-  private static Transactions transaction(String... writes) {
+  static Transactions transaction(String... writes) {
     Transactions batch = new Transactions(writes.length);
     for (String write : writes) {
       String[] parts = write.split(":", -1);
@@ -333,20 +385,20 @@ abstract class JournalOnServers {
     return batch;
   }
 
-  private void commit(String... writes) {
+  void commit(String... writes) {
     assertThat(store.commit(transaction(writes)).join().status(0))
         .isEqualTo(Commits.Status.COMMITTED);
   }
 
-  private void heartbeat() {
+  void heartbeat() {
     commit(HEARTBEAT + ":" + (heartbeats == 0 ? "" : heartbeats) + ":" + ++heartbeats);
   }
 
-  private Snapshots.Snapshot snapshot(String copy) {
+  Snapshots.Snapshot snapshot(String copy) {
     return store.snapshots().orElseThrow().open(copy).join();
   }
 
-  private static List<String> accounts(Snapshots.Snapshot snapshot) {
+  static List<String> accounts(Snapshots.Snapshot snapshot) {
     List<String> rows = new ArrayList<>();
     snapshot
         .scan(

@@ -52,6 +52,7 @@ public final class Pacing {
   private final HeardWorkers workers;
   private final Throttle throttle;
   private final ReaderWatch readers;
+  private final OpenWindow open;
   private final long ledSince;
   private long spacedMillis;
   private long uncontradictedAt;
@@ -68,6 +69,7 @@ public final class Pacing {
     large = Roster.of(spec).isLarge();
     readers = new ReaderWatch(large);
     ledSince = loop.nanoTime();
+    open = new OpenWindow(ledSince);
     seenAt = ledSince;
     uncontradictedAt = ledSince;
     spacedMillis = before.snapshotsSpacedMillis();
@@ -93,6 +95,7 @@ public final class Pacing {
     throttle.seeReaders(
         loop.nanoTime(), reading.lateSteps(), reading.missedSteps(), committed >= kept);
     readers.see(loop.nanoTime(), reading);
+    open.see(loop.nanoTime(), facts, workers.committed());
   }
 
   public Pace pace() {
@@ -134,6 +137,11 @@ public final class Pacing {
           : new Reason(
               ReasonCode.QUORUM_LOST,
               "No worker can reach both the store and two log nodes of a group.");
+    }
+    if (open.isOvergrown()) {
+      return new Reason(
+          ReasonCode.AUDIT_BEHIND,
+          "The store commits transfers but no heartbeat, so they cannot be audited yet.");
     }
     if (seenAt - uncontradictedAt > SEARCH_UNDER_LOAD_NANOS) {
       return new Reason(

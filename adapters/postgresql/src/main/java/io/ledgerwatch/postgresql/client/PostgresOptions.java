@@ -185,11 +185,6 @@ public record PostgresOptions(
     return all.choice("promote", "most-advanced", "least-advanced").equals("most-advanced");
   }
 
-  /** The publications and slots that are meant to pass the run's rows on. */
-  public List<String> downstream() {
-    return List.of(all.text("downstream").orElse("").strip().split("\\s*,\\s*", -1));
-  }
-
   /** Whether a follower's own WAL is decoded: {@code auto}, {@code true} or {@code false}. */
   public String history() {
     return all.choice("history", AUTO, "true", "false");

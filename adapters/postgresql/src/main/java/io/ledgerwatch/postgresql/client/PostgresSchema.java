@@ -1,6 +1,7 @@
 package io.ledgerwatch.postgresql.client;
 
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.jdbc.Recipients;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
@@ -260,7 +261,7 @@ public record PostgresSchema(SchemaNames layout) {
     }
     String published =
         "SELECT 1 FROM "
-            + Publication.ofSchemas(connection)
+            + Recipients.publishedSchemas(connection)
             + " WHERE pnnspid = to_regnamespace(?)";
     return rows.foreign(connection).isEmpty()
         && !(madeSchema(connection)

@@ -149,13 +149,6 @@ public record Publication(String name) {
     return connection.getMetaData().getDatabaseMajorVersion() >= 18;
   }
 
-  /** The catalog of the publications of whole schemas, which is empty before release 15. */
-  public static String ofSchemas(Connection connection) throws SQLException {
-    return connection.getMetaData().getDatabaseMajorVersion() >= 15
-        ? "pg_publication_namespace"
-        : "(SELECT 0::oid AS pnpubid, 0::oid AS pnnspid WHERE false) AS none";
-  }
-
   /** False if it is silent, or gone. */
   public boolean givesChanges(Connection connection) throws SQLException {
     return Sql.text(connection, "SELECT 1" + ITSELF + " AND pubupdate", name).isPresent();

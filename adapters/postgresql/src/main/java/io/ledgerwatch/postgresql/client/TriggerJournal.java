@@ -2,6 +2,7 @@ package io.ledgerwatch.postgresql.client;
 
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.jdbc.Access;
 import io.ledgerwatch.jdbc.Cuts;
@@ -18,9 +19,12 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +89,11 @@ public record TriggerJournal(SchemaNames layout, boolean hasGate) implements Jou
       AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(%2$s); RETURN NULL; END';
     CREATE CONSTRAINT TRIGGER gate AFTER INSERT ON %3$s INITIALLY DEFERRED
       FOR EACH ROW EXECUTE FUNCTION %1$s()""";
+
+  /** A transfer has three rows, or up to nine. */
+  private static final int MOST_ROWS_OF_A_HEARTBEAT = 120_000;
+
+  private static final int OLDEST_COMMITS = 30_000;
 
   private static final String COLUMNS = "id, xid, kind, row_id, before, after";
 
@@ -187,41 +196,112 @@ public record TriggerJournal(SchemaNames layout, boolean hasGate) implements Jou
     if (hasGate) {
       Sql.execute(connection, "SELECT pg_advisory_xact_lock(" + gate() + ")");
     }
-    long own = Long.parseLong(Sql.text(connection, "SELECT txid_current()").orElseThrow());
-    Map<Long, List<Entry>> commits = new HashMap<>();
-    for (Entry entry : entries(connection, "DELETE FROM " + journal() + " RETURNING " + COLUMNS)) {
-      commits.computeIfAbsent(entry.xid, any -> new ArrayList<>()).add(entry);
-    }
-    commits.remove(own);
-    return commits.values().stream()
-        .sorted(Comparator.comparingLong(commit -> commit.get(commit.size() - 1).id))
-        .map(commit -> RowImages.encode(RowImages.net(commit.stream().map(Entry::images).toList())))
-        .toList();
+    String extent = "SELECT txid_current() FROM %s HAVING count(*) <= %d";
+    long own =
+        Sql.text(connection, extent.formatted(journal(), MOST_ROWS_OF_A_HEARTBEAT))
+            .map(Long::valueOf)
+            .orElseThrow(Journal::tooLong);
+    Map<Long, String> lines =
+        lines(connection, "DELETE FROM " + journal() + " RETURNING " + COLUMNS);
+    lines.remove(own);
+    return List.copyOf(lines.values());
   }
 
   @Override
-  public List<RowImages> changes(Connection connection, KeyRange range) throws SQLException {
+  public List<String> takeOldest(Connection connection) throws SQLException {
+    String oldest =
+        "SELECT xid FROM %s GROUP BY xid ORDER BY max(id) LIMIT %d"
+            .formatted(journal(), OLDEST_COMMITS);
+    String delete = "DELETE FROM %s WHERE %s RETURNING %s";
+    return List.copyOf(
+        lines(connection, delete.formatted(journal(), among(oldest), COLUMNS)).values());
+  }
+
+  @Override
+  public List<RowImages> changes(Connection connection, KeyRange range, Set<Long> except)
+      throws SQLException {
     String condition = "%s BETWEEN ? AND ?".formatted(KEY);
     return changes(
-        connection, condition, range::contains, Integer.MAX_VALUE, range.from(), range.to() - 1);
+        rowsWhere(connection, condition, Integer.MAX_VALUE, range.from(), range.to() - 1),
+        range::contains,
+        except);
   }
 
   @Override
-  public List<RowImages> changes(Connection connection, long[] keys, int most) throws SQLException {
+  public List<RowImages> changes(Connection connection, long[] keys, int most, Set<Long> except)
+      throws SQLException {
     String condition = "%s IN (SELECT unnest(?::bigint[]))".formatted(KEY);
-    return changes(connection, condition, key -> true, most, (Object) keys);
+    return changes(rowsWhere(connection, condition, most, (Object) keys), key -> true, except);
   }
 
-  private List<RowImages> changes(
-      Connection connection, String condition, LongPredicate keys, int most, Object... parameters)
-      throws SQLException {
+  @Override
+  public Set<Long> numbers(Connection connection) throws SQLException {
+    return new HashSet<>(
+        Sql.list(connection, row -> row.getLong(1), "SELECT DISTINCT xid FROM " + journal()));
+  }
+
+  @Override
+  public Map<Long, String> lines(Connection connection, Set<Long> numbers) throws SQLException {
     String select =
-        "SELECT %s FROM %s WHERE %s OR row_id NOT BETWEEN 0 AND %d LIMIT %d"
-            .formatted(COLUMNS, journal(), condition, Keys.FIRST_STRAY - 1, most);
-    return entries(connection, select, parameters).stream()
+        "SELECT %s FROM %s WHERE %s"
+            .formatted(COLUMNS, journal(), among("SELECT unnest(?::bigint[])"));
+    return lines(
+        connection, select, (Object) numbers.stream().mapToLong(Long::longValue).toArray());
+  }
+
+  @Override
+  public void requireEnded(Connection writer, long number, String line) throws SQLException {
+    String ended = "SELECT 1 WHERE txid_visible_in_snapshot(?, txid_current_snapshot())";
+    if (Sql.text(writer, ended, number).isEmpty()) {
+      throw new StoreException(
+          StoreException.Kind.NOT_YET, "the primary has yet to end transaction " + number);
+    }
+  }
+
+  /** Each claim makes the table anew. */
+  @Override
+  public String run(Connection connection) throws SQLException {
+    return Sql.text(connection, "SELECT tableoid FROM " + cuts() + " LIMIT 1").orElse("");
+  }
+
+  /** In this form the list is hashed. A join that is planned for an empty journal is a loop. */
+  private static String among(String xids) {
+    return "(xid IN (" + xids + ")) IS TRUE";
+  }
+
+  /** The commits whose rows a statement gives, in the order of their ids. */
+  private static Map<Long, String> lines(
+      Connection connection, String statement, Object... parameters) throws SQLException {
+    Map<Long, List<Entry>> commits = new HashMap<>();
+    for (Entry entry : entries(connection, statement, parameters)) {
+      commits.computeIfAbsent(entry.xid, any -> new ArrayList<>()).add(entry);
+    }
+    Map<Long, String> lines = new LinkedHashMap<>();
+    commits.values().stream()
+        .sorted(Comparator.comparingLong(commit -> commit.get(commit.size() - 1).id))
+        .forEachOrdered(
+            commit ->
+                lines.put(
+                    commit.get(0).xid,
+                    RowImages.encode(RowImages.net(commit.stream().map(Entry::images).toList()))));
+    return lines;
+  }
+
+  private static List<RowImages> changes(
+      List<Entry> entries, LongPredicate keys, Set<Long> except) {
+    return entries.stream()
+        .filter(entry -> !except.contains(entry.xid))
         .map(Entry::images)
         .filter(row -> keys.test(row.key()))
         .toList();
+  }
+
+  private List<Entry> rowsWhere(
+      Connection connection, String condition, int most, Object... parameters) throws SQLException {
+    String select =
+        "SELECT %s FROM %s WHERE %s OR row_id NOT BETWEEN 0 AND %d LIMIT %d"
+            .formatted(COLUMNS, journal(), condition, Keys.FIRST_STRAY - 1, most);
+    return entries(connection, select, parameters);
   }
 
   private static List<Entry> entries(Connection connection, String statement, Object... parameters)
