@@ -142,13 +142,14 @@ final class JdbcCluster implements AutoCloseable {
   }
 
   /**
-   * Of two that take writes, the one in use is kept. Otherwise there is no telling which is meant.
+   * Of two that take writes, the one in use is kept. Otherwise there is no telling which is meant,
+   * unless both lead to one server, as a readers' address does while there is no reader.
    */
   private synchronized JdbcServer choose(List<JdbcServer> writable) {
     if (writer != null && writable.contains(writer)) {
       return writer;
     }
-    if (writable.size() > 1) {
+    if (writable.stream().map(JdbcServer::identity).distinct().count() > 1) {
       throw new StoreException(
           StoreException.Kind.UNAVAILABLE,
           writable.stream()

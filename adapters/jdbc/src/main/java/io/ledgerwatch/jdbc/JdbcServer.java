@@ -49,6 +49,11 @@ final class JdbcServer implements AutoCloseable {
     return endpoint;
   }
 
+  /** Who last answered here. If the dialect cannot tell, each endpoint is a server of its own. */
+  String identity() {
+    return dialect.text("identity").isEmpty() ? endpoint : reads.answerers().last();
+  }
+
   /** Whether the plan says that each connection may reach another reader. */
   boolean balances() {
     return balances;

@@ -5,6 +5,7 @@ import io.ledgerwatch.api.Commits.Status;
 import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.api.IngredientSupport.Count;
 import io.ledgerwatch.api.kit.SpelledTransfer;
+import io.ledgerwatch.postgresql.client.ListingTriggers;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.SchemaNames;
@@ -35,7 +36,9 @@ record SpelledSender(SpelledTransfer transfer) {
       for (String statement : PostgresIngredients.sql(layout).transfer(spelling, transfer.legs())) {
         Sql.execute(connection, statement);
       }
-      if (!writeReceipt(connection, layout) || overdraws(connection, layout)) {
+      if (!writeReceipt(connection, layout)
+          || overdraws(connection, layout)
+          || (options.keepsJournal() && !isListed(connection, layout))) {
         Sql.execute(connection, "ROLLBACK");
         return Count.failure("");
       }
@@ -64,6 +67,10 @@ record SpelledSender(SpelledTransfer transfer) {
     try (Statement write = connection.createStatement()) {
       return write.executeUpdate(statement) == 1;
     }
+  }
+
+  private static boolean isListed(Connection connection, SchemaNames layout) throws SQLException {
+    return Sql.text(connection, "SELECT 1 WHERE " + new ListingTriggers(layout).end()).isPresent();
   }
 
   /** The transaction holds the locks of these rows by now, so the answer stays true. */

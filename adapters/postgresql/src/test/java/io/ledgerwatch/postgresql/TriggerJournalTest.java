@@ -13,6 +13,7 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.testing.Link;
@@ -20,8 +21,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 class TriggerJournalTest extends OnASharedServer {
@@ -116,6 +120,83 @@ class TriggerJournalTest extends OnASharedServer {
           .copyIn("COPY stuck.ledgerwatch_cut FROM STDIN");
       bank.insist(HEARTBEAT, "1");
       assertThat(bank.latest(HEARTBEAT)).isEqualTo("1");
+    } finally {
+      ADAPTER.release(settings);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE account DISABLE TRIGGER USER",
+        SharedServer.SWAP,
+        "CREATE TABLE shadow (LIKE account INCLUDING ALL); CREATE TRIGGER ledgerwatch_journal_insert AFTER INSERT ON shadow FOR EACH ROW EXECUTE FUNCTION ledgerwatch_list_account(); INSERT INTO shadow TABLE account;"
+            + SharedServer.RENAME
+            + "DROP TABLE old"
+      })
+  void noTransferCommitsUnlistedWhileATableLacksItsTriggers(String change) throws SQLException {
+    StoreSettings settings = server.settings("swapped/").withOptions(Map.of("journal", "true"));
+    ADAPTER.claim(settings, NEEDS);
+    try (Bank bank = new Bank(ADAPTER.open(settings))) {
+      bank.store().fill(new KeyRange(0, 2), "100".getBytes(UTF_8)).join();
+      server.execute("SET search_path = swapped; " + change);
+      server.execute("RESET search_path");
+      assertThat(bank.put(0, "100", "90")).isEqualTo(Commits.Status.REFUSED);
+
+      bank.insist(HEARTBEAT, "1");
+      assertThat(bank.put(0, "100", "80")).isEqualTo(Commits.Status.COMMITTED);
+      bank.insist(HEARTBEAT, "2");
+      assertThat(bank.changes("primary", 1).stream().filter(one -> one.key() != HEARTBEAT))
+          .containsExactly(new Bank.Change(3, 0, "100", "80"));
+    } finally {
+      ADAPTER.release(settings);
+      server.execute("DROP SCHEMA swapped CASCADE");
+    }
+  }
+
+  @Test
+  void aReadersAddressThatLeadsToThePrimaryIsReadAndTakesNoWrite() throws Exception {
+    StoreSettings settings = server.settings("alone/").withOptions(Map.of("journal", "true"));
+    String writer = settings.endpoints().get(0);
+    ADAPTER.claim(settings, NEEDS);
+    try (Link readers = new Link(writer)) {
+      StoreSettings both =
+          settings
+              .at(List.of(readers.endpoint(), writer))
+              .withOptions(Map.of("balanced_readers", readers.endpoint()));
+      assertThat(ADAPTER.leader(both)).hasValue(1);
+      try (Bank bank = new Bank(ADAPTER.open(both))) {
+        bank.insist(HEARTBEAT, "1");
+        assertThat(bank.store().copies()).allMatch(copy -> "1".equals(bank.now(copy, HEARTBEAT)));
+      }
+    } finally {
+      ADAPTER.release(settings);
+    }
+  }
+
+  @Test
+  void aPaymentThatWaitsAfterItsLastWriteIsListedAfterWhatItWaitedFor() throws Exception {
+    String waits = "SET LOCAL lock_timeout = 0; PERFORM pg_advisory_xact_lock(amount);";
+    StoreSettings settings =
+        OwnLedger.settings(
+                server.settings("waits"),
+                dir,
+                Style.CUSTOM,
+                OwnLedger.TABLE + OwnLedger.function(waits))
+            .withOptions(Map.of("journal", "true"));
+    try (Bank bank = OwnLedger.open(settings)) {
+      bank.insist(HEARTBEAT, "1");
+      long opened = bank.newest("primary");
+      server.execute("SELECT pg_advisory_lock(37)");
+      var payment = CompletableFuture.supplyAsync(() -> OwnLedger.pay(bank, 37));
+      Bank.soon().until(() -> !server.column("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty());
+      server.execute(
+          "BEGIN; UPDATE waits.account SET balance = 90 WHERE id = 5; COMMIT;"
+              + " SELECT pg_advisory_unlock(37)");
+      assertThat(payment.join()).containsExactly(Commits.Status.COMMITTED);
+      bank.insist(HEARTBEAT, "2");
+      assertThat(bank.changes("primary", opened).stream().map(Bank.Change::key))
+          .containsSubsequence(5L, 1L);
     } finally {
       ADAPTER.release(settings);
     }

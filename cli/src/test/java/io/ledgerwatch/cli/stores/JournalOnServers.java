@@ -206,6 +206,16 @@ abstract class JournalOnServers {
   }
 
   @Test
+  void twoAddressesOfOneWriterAreNotTwoWriters() throws Exception {
+    open(Style.CONDITIONAL);
+    try (Link readers = new Link(servers.endpoint(PRIMARY));
+        Store both = openAt(servers.endpoint(PRIMARY), readers.endpoint())) {
+      assertThat(both.commit(transaction("0:100:90")).join().status(0))
+          .isEqualTo(Commits.Status.COMMITTED);
+    }
+  }
+
+  @Test
   void aLostUpdateIsListedWithTheBalanceThatItOverwroteAndNotTheOneThatItRead() throws Exception {
     open(Style.READ_WRITE, dialectWith("session ="));
     try (Connection rival = lockAccount(0)) {

@@ -26,9 +26,23 @@ public record LoggedStatement(Set<SqlTable> written, boolean mayWrite) {
   private static final Pattern COMMENT = Pattern.compile("(?s)/\\*.*?\\*/|(?:#|--\\s)[^\\n]*+");
   private static final Pattern ANY_TABLE = Pattern.compile(TABLE);
   private static final Pattern CHANGE = Pattern.compile("(?i)\\b(?:UPDATE|DELETE)\\b");
-  private static final Pattern SYSTEM_INSERT =
+
+  /** How a backslash is read depends on the session's mode, so no constant here has one. */
+  private static final String CONSTANT = "\\s*+(?:-?[0-9.]++|'[^'\\\\]*+'|NULL)\\s*+";
+
+  private static final String PAIR = "\\s*+\\w++\\s*+=" + CONSTANT;
+  private static final Pattern SYSTEM_WRITE =
       Pattern.compile(
-          "(?i)INSERT INTO mysql\\.\\w++ ?\\([\\w, ]++\\) VALUES ?\\([0-9, ]++\\)(?: ON DUPLICATE KEY UPDATE \\w++ ?= ?[0-9]++)?");
+          """
+          (?:SET STATEMENT {pairs}FOR )?(?:\
+          (?:INSERT|REPLACE) INTO {table}\\([\\w, ]++\\) ?VALUES ?\\({constant}(?:,{constant})*+\\)\
+          (?: ON DUPLICATE KEY UPDATE{pairs})?\
+          |(?:DELETE FROM {table}|UPDATE {table}SET{pairs})(?:WHERE{pair}(?:AND{pair})*+)?)"""
+              .replace("{table}", "mysql\\.\\w++\\s*+")
+              .replace("{pairs}", "{pair}(?:,{pair})*+")
+              .replace("{pair}", PAIR)
+              .replace("{constant}", CONSTANT),
+          CASE_INSENSITIVE);
   private static final List<Pattern> ONE_TARGET =
       Stream.of(
               "(?:INSERT|REPLACE)" + MODIFIERS + TABLE,
@@ -38,11 +52,11 @@ public record LoggedStatement(Set<SqlTable> written, boolean mayWrite) {
           .toList();
 
   /**
-   * Whether it only inserts constants into a table of the database {@code mysql}, as the heartbeat
+   * Whether it only writes constants to a table of the database {@code mysql}, as the housekeeping
    * of Amazon RDS does. It calls nothing, and the server allows no trigger there.
    */
   static boolean staysInTheSystem(String sql) {
-    return SYSTEM_INSERT.matcher(sql).matches();
+    return SYSTEM_WRITE.matcher(sql).matches();
   }
 
   /** {@code current} is the session's database, or empty. */

@@ -39,6 +39,14 @@ class LoggedStatementTest {
   INSERT INTO mysql.rds_heartbeat2(id, value) values (1,15) ON DUPLICATE KEY UPDATE value = 15 | true
   INSERT INTO mysql.rds_heartbeat2(id, value) values (1, bank.pay(2))                          | false
   INSERT INTO mysql.rds_heartbeat2(id) values (1) ON DUPLICATE KEY UPDATE value = pay(2)       | false
+  SET STATEMENT max_statement_time=60 FOR INSERT INTO mysql.rds_heartbeat2(id) values (1)      | true
+  SET STATEMENT max_statement_time=60 FOR UPDATE bank.account SET balance = 1                  | false
+  INSERT INTO mysql.rds_sysinfo(name, value) values ('key','Fri Jan 15 08:00:00')              | true
+  DELETE FROM mysql.rds_sysinfo where name = 'key'                                             | true
+  DELETE FROM mysql.rds_monitor                                                                | true
+  DELETE FROM mysql.rds_sysinfo where name = bank.pay('key')                                   | false
+  UPDATE mysql.rds_sysinfo SET value = 'a' WHERE name = 'key'                                  | true
+  UPDATE mysql.rds_sysinfo, bank.account SET balance = 1                                       | false
   INSERT INTO shop.orders(id) values (1)                                                       | false
   """)
   void onlyConstantsForATableOfTheSystemCanReachNoTriggerOrFunction(String sql, boolean stays) {

@@ -2,6 +2,7 @@ package io.ledgerwatch.postgresql.client;
 
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.jdbc.JournalOptions;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +29,9 @@ public final class Members implements AutoCloseable {
   private final List<PostgresServer> servers;
   private final Seen[] seen;
 
+  /** Whether each address is said to spread its connections over readers. */
+  private final boolean[] balances;
+
   /** Those of a throwaway cluster never lead to another server. */
   private final boolean addressesMayMove;
 
@@ -39,13 +43,19 @@ public final class Members implements AutoCloseable {
   /** Whether the last caller that needed the primary found none. */
   private volatile boolean isPrimaryMissed;
 
-  private record Seen(boolean writable, long timeline, long atNanos, String state) {}
+  private record Seen(
+      boolean writable, long timeline, long atNanos, String state, String started) {}
 
   public Members(StoreSettings settings) {
     servers = PostgresServer.all(settings);
     addressesMayMove = !settings.owned();
+    balances = new boolean[servers.size()];
+    for (int i = 0; i < balances.length; i++) {
+      List<String> balanced = JournalOptions.of(servers.get(i).options().all()).balanced();
+      balances[i] = balanced.contains(settings.endpoints().get(i));
+    }
     seen = new Seen[servers.size()];
-    Arrays.fill(seen, new Seen(false, 0, System.nanoTime(), "a server has not answered yet"));
+    Arrays.fill(seen, new Seen(false, 0, System.nanoTime(), "a server has not answered yet", ""));
     firstAnswers = new CountDownLatch(servers.size());
     polls =
         Executors.newScheduledThreadPool(
@@ -100,6 +110,7 @@ public final class Members implements AutoCloseable {
             .orElse(0);
     return IntStream.range(0, now.length)
         .filter(i -> now[i].writable && now[i].timeline >= highest)
+        .filter(i -> !balances[i])
         .findFirst();
   }
 
@@ -110,7 +121,10 @@ public final class Members implements AutoCloseable {
 
   /** Fails as "unavailable" for a deposed primary: its WAL is no longer the cluster's. */
   public Position requireCurrent(PostgresServer server, Position position) {
-    if (position.writable() && !server.equals(primary())) {
+    // A readers' address leads to the primary itself while there is no reader.
+    if (position.writable()
+        && !server.equals(primary())
+        && !position.started().equals(lastSeen()[primaryIndex()].started)) {
       throw new StoreException(
           StoreException.Kind.UNAVAILABLE,
           server.endpoint() + " takes writes, but " + primary().endpoint() + " is the primary");
@@ -138,14 +152,15 @@ public final class Members implements AutoCloseable {
       if (at.writable()) {
         isPrimaryMissed = false;
       }
-      note(member, new Seen(at.writable(), at.timeline(), System.nanoTime(), state));
+      note(member, new Seen(at.writable(), at.timeline(), System.nanoTime(), state, at.started()));
       Seen[] all = lastSeen();
       IntStream.range(0, all.length)
           .filter(other -> at.writable() && all[other].timeline < at.timeline())
           .forEach(other -> watchers.forEach(watcher -> watcher.accept(other)));
     } catch (RuntimeException e) {
       Seen last = lastSeen()[member];
-      note(member, new Seen(false, last.timeline, last.atNanos, String.valueOf(e.getMessage())));
+      note(
+          member, new Seen(false, last.timeline, last.atNanos, String.valueOf(e.getMessage()), ""));
     }
   }
 

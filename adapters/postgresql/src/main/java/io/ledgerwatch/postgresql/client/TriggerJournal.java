@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A journal that triggers keep, with one row for each changed row. It has what the server really
  * replaced and stored, whoever wrote it and however, and it takes no lock before the write. A
- * commit's id is the highest of its rows', which is drawn after its last write.
+ * commit's id is the highest of its rows', which is drawn after its last write or wait.
  */
 public record TriggerJournal(SchemaNames layout, boolean hasGate) implements Journal {
   /** The rows that a session writes after this are in no journal row. */
@@ -49,38 +49,6 @@ public record TriggerJournal(SchemaNames layout, boolean hasGate) implements Jou
         WITH (vacuum_truncate = false);
       ALTER TABLE %2$s ALTER body SET STORAGE EXTERNAL;
       COMMENT ON TABLE %1$s IS %3$s; COMMENT ON TABLE %2$s IS %3$s""";
-
-  /** It has the writer's rights, as a ledger's types and casts must never get the login's. */
-  private static final String LISTER =
-      """
-      BEGIN
-        IF current_setting('ledgerwatch.filling', true) = 'on' THEN
-          RETURN NULL;
-        END IF;
-        IF OLD.%3$s = NEW.%3$s THEN
-          INSERT INTO %1$s (kind, row_id, before, after)
-            VALUES (%2$d, NEW.%3$s, coalesce(OLD.%4$s::text, 'NULL'), coalesce(NEW.%4$s::text, 'NULL'));
-          RETURN NULL;
-        END IF;
-        IF TG_OP <> 'INSERT' THEN
-          INSERT INTO %1$s (kind, row_id, before) VALUES (%2$d, OLD.%3$s, coalesce(OLD.%4$s::text, 'NULL'));
-        END IF;
-        IF TG_OP <> 'DELETE' THEN
-          INSERT INTO %1$s (kind, row_id, after) VALUES (%2$d, NEW.%3$s, coalesce(NEW.%4$s::text, 'NULL'));
-        END IF;
-        RETURN NULL;
-      END""";
-
-  /**
-   * A condition spares the fill a call for each row. But it is parsed for each statement, so
-   * updates have none.
-   */
-  private static final String TRIGGER =
-      """
-      CREATE FUNCTION %1$s() RETURNS trigger LANGUAGE plpgsql AS %2$s;
-      CREATE TRIGGER ledgerwatch_journal AFTER UPDATE OR DELETE ON %3$s FOR EACH ROW EXECUTE FUNCTION %1$s();
-      CREATE TRIGGER ledgerwatch_journal_insert AFTER INSERT ON %3$s FOR EACH ROW
-        WHEN (current_setting('ledgerwatch.filling', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION %1$s()""";
 
   /** It is passed only as a transaction commits, so whoever holds it waits for no row or client. */
   private static final String GATE =
@@ -100,7 +68,8 @@ public record TriggerJournal(SchemaNames layout, boolean hasGate) implements Jou
   /** The key of a journal row, unless its id is one that no key can hold. */
   private static final String KEY = "(kind::bigint << 56 | row_id)";
 
-  private record Entry(long id, long xid, RowImages images) {}
+  /** The row of {@link ListingTriggers#end} has no images. */
+  private record Entry(long id, long xid, List<RowImages> images) {}
 
   /** One that is only to be stopped or dropped. */
   public TriggerJournal(SchemaNames layout) {
@@ -151,19 +120,9 @@ public record TriggerJournal(SchemaNames layout, boolean hasGate) implements Jou
           "the publication %s would send the journal's tables on, and a subscriber that lacks them would stop for good; have it name its tables one by one, or choose a store.options.database of its own"
               .formatted(publication.get().replaceAll("\\p{Cntrl}", "?")));
     }
-    for (SqlTable table : SqlTable.values()) {
-      String body =
-          LISTER.formatted(
-              journal(),
-              Keys.table(table.key(0)),
-              layout.quotedId(table),
-              layout.quotedColumn(table));
-      Sql.execute(
-          connection,
-          TRIGGER.formatted(lister(table), SchemaNames.literal(body), layout.name(table)));
-    }
+    triggers().create(connection, journal());
     if (hasGate) {
-      Sql.execute(connection, GATE.formatted(function("gate"), gate(), journal()));
+      Sql.execute(connection, GATE.formatted(triggers().function("gate"), gate(), journal()));
     }
     new Cuts(cuts()).begin(connection);
   }
@@ -171,10 +130,9 @@ public record TriggerJournal(SchemaNames layout, boolean hasGate) implements Jou
   /** Removes the triggers, and leaves the tables, so that a finding can be looked up. */
   public void stop(Connection connection) throws SQLException {
     if (exists(connection)) {
-      for (SqlTable table : SqlTable.values()) {
-        Sql.execute(connection, "DROP FUNCTION IF EXISTS " + lister(table) + "() CASCADE");
-      }
-      Sql.execute(connection, "DROP FUNCTION IF EXISTS " + function("gate") + "() CASCADE");
+      triggers().drop(connection);
+      Sql.execute(
+          connection, "DROP FUNCTION IF EXISTS " + triggers().function("gate") + "() CASCADE");
     }
   }
 
@@ -193,9 +151,8 @@ public record TriggerJournal(SchemaNames layout, boolean hasGate) implements Jou
 
   @Override
   public List<String> take(Connection connection) throws SQLException {
-    if (hasGate) {
-      Sql.execute(connection, "SELECT pg_advisory_xact_lock(" + gate() + ")");
-    }
+    String closing = hasGate ? ", pg_advisory_xact_lock(" + gate() + ")" : "";
+    Sql.execute(connection, "SELECT " + triggers().restore() + closing);
     String extent = "SELECT txid_current() FROM %s HAVING count(*) <= %d";
     long own =
         Sql.text(connection, extent.formatted(journal(), MOST_ROWS_OF_A_HEARTBEAT))
@@ -283,7 +240,9 @@ public record TriggerJournal(SchemaNames layout, boolean hasGate) implements Jou
             commit ->
                 lines.put(
                     commit.get(0).xid,
-                    RowImages.encode(RowImages.net(commit.stream().map(Entry::images).toList()))));
+                    RowImages.encode(
+                        RowImages.net(
+                            commit.stream().flatMap(entry -> entry.images.stream()).toList()))));
     return lines;
   }
 
@@ -291,7 +250,7 @@ public record TriggerJournal(SchemaNames layout, boolean hasGate) implements Jou
       List<Entry> entries, LongPredicate keys, Set<Long> except) {
     return entries.stream()
         .filter(entry -> !except.contains(entry.xid))
-        .map(Entry::images)
+        .flatMap(entry -> entry.images.stream())
         .filter(row -> keys.test(row.key()))
         .toList();
   }
@@ -312,14 +271,18 @@ public record TriggerJournal(SchemaNames layout, boolean hasGate) implements Jou
   }
 
   private static Entry entry(ResultSet row) throws SQLException {
+    if (row.getObject(3) == null) {
+      return new Entry(row.getLong(1), row.getLong(2), List.of());
+    }
     SqlTable table = SqlTable.of(Keys.of(row.getInt(3), 0));
     return new Entry(
         row.getLong(1),
         row.getLong(2),
-        new RowImages(
-            table.key(row.getLong(4)),
-            value(table, row.getString(5)),
-            value(table, row.getString(6))));
+        List.of(
+            new RowImages(
+                table.key(row.getLong(4)),
+                value(table, row.getString(5)),
+                value(table, row.getString(6)))));
   }
 
   private static byte @Nullable [] value(SqlTable table, @Nullable String text) {
@@ -341,12 +304,8 @@ public record TriggerJournal(SchemaNames layout, boolean hasGate) implements Jou
     return SchemaNames.quote(layout.schema()) + ".ledgerwatch_cut";
   }
 
-  private String lister(SqlTable table) {
-    return function("list_" + table.label());
-  }
-
-  private String function(String name) {
-    return SchemaNames.quote(layout.schema()) + ".ledgerwatch_" + name;
+  private ListingTriggers triggers() {
+    return new ListingTriggers(layout);
   }
 
   /** The two numbers of the gate's advisory lock. */

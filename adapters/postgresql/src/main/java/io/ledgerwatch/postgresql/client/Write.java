@@ -137,6 +137,7 @@ public record Write(SqlTable table, Kind kind) {
         w integer := 1;
         began timestamptz := clock_timestamp();
         result numeric;
+        is_listed boolean := to_regprocedure(%4$s) IS NOT NULL;
       BEGIN
         IF NOT wait_for_each THEN
           SET synchronous_commit = off;
@@ -151,6 +152,9 @@ public record Write(SqlTable table, Kind kind) {
           WHILE w <= ends[t] LOOP
             IF codes[w] < 0 THEN %2$s
             ELSIF %1$s
+            END IF;
+            IF is_listed AND FOUND AND w = ends[t] THEN
+              FOUND := %3$s;
             END IF;
             IF NOT FOUND THEN
               ROLLBACK;
@@ -189,11 +193,13 @@ public record Write(SqlTable table, Kind kind) {
     if (layout.columns().setup().isPresent()) {
       entering += HANDING_OVER.formatted(new LedgerCalls(layout).writer());
     }
+    String end = new ListingTriggers(layout).end();
     return "CREATE OR REPLACE PROCEDURE %s%s LANGUAGE plpgsql AS %s"
         .formatted(
             layout.procedure(),
             PARAMETERS,
-            SchemaNames.literal(BODY.formatted(branches(layout), entering)));
+            SchemaNames.literal(
+                BODY.formatted(branches(layout), entering, end, SchemaNames.literal(end))));
   }
 
   /** The statements of a function with the {@link #STEP_PARAMETERS}. */
