@@ -130,7 +130,7 @@ class TriggerJournalTest extends OnASharedServer {
       strings = {
         "ALTER TABLE account DISABLE TRIGGER USER",
         SharedServer.SWAP,
-        "CREATE TABLE shadow (LIKE account INCLUDING ALL); CREATE TRIGGER ledgerwatch_journal_insert AFTER INSERT ON shadow FOR EACH ROW EXECUTE FUNCTION ledgerwatch_list_account(); INSERT INTO shadow TABLE account;"
+        "CREATE TABLE shadow (LIKE account INCLUDING ALL); ALTER TABLE shadow OWNER TO postgres; CREATE TRIGGER ledgerwatch_journal_insert AFTER INSERT ON shadow FOR EACH ROW EXECUTE FUNCTION ledgerwatch_list_account(); INSERT INTO shadow TABLE account;"
             + SharedServer.RENAME
             + "DROP TABLE old"
       })
