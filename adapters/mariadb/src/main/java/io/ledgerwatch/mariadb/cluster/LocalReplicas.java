@@ -7,9 +7,11 @@ import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.Product;
 import io.ledgerwatch.mariadb.server.ReplicationMode;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,7 +36,6 @@ final class LocalReplicas implements Formation {
   private final Policy policy;
   private final int[] ports;
   private final int[] fronts;
-  private final String groupName = UUID.randomUUID().toString();
   private final List<Member> members = new ArrayList<>();
 
   LocalReplicas(ClusterSite site) {
@@ -60,6 +61,12 @@ final class LocalReplicas implements Formation {
               site.folder(i),
               installation.command("replica.sh", site.folder(i), arguments, options)));
     }
+  }
+
+  /** An upgrade lays the cluster out again, and its members must find the same group. */
+  private String groupName() {
+    String place = site.dir() + Arrays.toString(ports);
+    return UUID.nameUUIDFromBytes(place.getBytes(StandardCharsets.UTF_8)).toString();
   }
 
   @Override
@@ -172,7 +179,7 @@ final class LocalReplicas implements Formation {
       layout.put("rpl_semi_sync_replica_enabled", "OFF");
     } else if (replication == ReplicationMode.GROUP) {
       plugins += ";group_replication.so";
-      layout.put("group_replication_group_name", groupName);
+      layout.put("group_replication_group_name", groupName());
       layout.put("group_replication_start_on_boot", "OFF");
       layout.put("group_replication_bootstrap_group", "OFF");
       layout.put("group_replication_recovery_get_public_key", "ON");
