@@ -26,6 +26,8 @@ final class CommandVictim implements Victim {
   /** What the report says of a bridge or a ring that had no packet to drop. */
   static final String IDLE = "it sent nothing over the links that were cut";
 
+  private static final String CAME_BACK = "it was back before the fault was ended";
+
   private final StoreCommands commands;
   private final FaultRecordBook book;
   private final StoreCommands.Target target;
@@ -150,6 +152,21 @@ final class CommandVictim implements Victim {
       lapsed(owed(), expected);
     }
     undone(which);
+  }
+
+  /**
+   * Ends a fault in the record, as the member answers again. Its undo is still owed. Any thread may
+   * call it.
+   *
+   * @return false if the fault has yet to be counted
+   */
+  boolean cameBack(Episode episode) {
+    FaultRecord deed = book.of(episode.number()).get(target.node());
+    if (deed == null || !deed.applied()) {
+      return false;
+    }
+    book.note(FaultRecords.of(List.of(deed.seen(CAME_BACK).endedAt(commands.nowMillis()))));
+    return true;
   }
 
   /** Whether no other fault of a command is in force, on any node. */

@@ -37,6 +37,11 @@ record Episode(
     return FaultRecord.begun(index, number, node, nowMillis, System.currentTimeMillis());
   }
 
+  /** Its next application, on the same nodes and with the same end. */
+  Episode again(int faultsInPlan, long fromMillis) {
+    return new Episode(number + faultsInPlan, index, fault, nodes, seed, fromMillis, untilMillis);
+  }
+
   /** It lasts as long as planned, though it begins late. */
   Episode at(long nowMillis, List<String> victims) {
     long until = untilMillis == Long.MAX_VALUE ? untilMillis : untilMillis + nowMillis - atMillis;

@@ -154,7 +154,7 @@ public final class Injector implements AutoCloseable {
     for (Episode missed : schedule.due(missedMillis, true)) {
       boolean recurs =
           !begun.add(missed.index()) || book.known().applied().contains(missed.index());
-      Episode episode = asRecorded(missed);
+      Episode episode = asTakenUp(asRecorded(missed), nowMillis);
       boolean untouched =
           book.of(episode.number()).values().stream().allMatch(FaultRecord::wasSkipped);
       if (!untouched && episode.untilMillis() <= nowMillis && !operations.isOver(episode)) {
@@ -529,6 +529,34 @@ public final class Injector implements AutoCloseable {
         .findFirst()
         .map(deed -> episode.at(deed.atMillis(), List.copyOf(book.of(episode.number()).keySet())))
         .orElse(episode);
+  }
+
+  /**
+   * A launcher that dies has its commands' faults ended. If such a fault comes only once, its rest
+   * is a further application, under the number that a recurrence would have.
+   */
+  private Episode asTakenUp(Episode first, long nowMillis) {
+    Action action = first.action();
+    boolean isState =
+        action == Action.KILL
+            || action == Action.PAUSE
+            || action == Action.SLOW
+            || action == Action.CLOCK
+            || action.cuts()
+            || (action == Action.NAMED && commands.confirms(first.effect().command()));
+    if (!isState || first.fault().every() != null || first.fault().until() != null) {
+      return first;
+    }
+    Episode latest = first;
+    while (!book.of(latest.number() + plan.faults().size()).isEmpty()) {
+      latest = latest.again(plan.faults().size(), latest.atMillis());
+    }
+    boolean wasEndedEarly =
+        latest.untilMillis() > nowMillis
+            && operations.isOver(latest)
+            && book.of(latest.number()).values().stream()
+                .allMatch(deed -> deed.undo() == FaultRecord.Undo.DONE);
+    return wasEndedEarly ? latest.again(plan.faults().size(), nowMillis) : latest;
   }
 
   /** Whether the nodes have been told of a fault of the network. A user's members need not be. */

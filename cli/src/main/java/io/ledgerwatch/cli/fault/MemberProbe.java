@@ -17,6 +17,16 @@ public interface MemberProbe extends StoreControl {
     return members.stream().filter(member -> life(member).isEmpty()).findFirst();
   }
 
+  /** The members that each hold a copy of their own, which falls behind when they are cut off. */
+  default List<String> replicas() {
+    return List.of();
+  }
+
+  /** The newest version of one of those, or nothing if it does not answer. */
+  default Optional<Long> newest(String member) {
+    return Optional.empty();
+  }
+
   /** Whether the plan lists just one address, as it does for a service that hides its servers. */
   default boolean hasOneEndpoint() {
     return false;

@@ -1,6 +1,7 @@
 package io.ledgerwatch.cli.fault;
 
 import io.ledgerwatch.cli.plan.Action;
+import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.plan.Servers;
 import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.wire.Threads;
@@ -9,21 +10,30 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
  * A member of a user's own cluster. A command's exit status says little, so a fault counts once its
- * effect is seen: the member stops answering or restarts, or the leader moves. A node's work is
- * done in order, so a fault lasts at least until then.
+ * effect is seen: the member stops answering, restarts or falls behind, or the leader moves. A
+ * node's work is done in order, so a fault lasts at least until then.
  */
 final class WatchedMember implements Victim {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
+  private static final Duration BETWEEN_RETURNS = Duration.ofMillis(500);
 
   /** A launcher that is stopped waits this long still, as it may rejoin. */
   private static final Duration USUAL_SHOWING = Duration.ofSeconds(5);
+
+  /** Several heartbeats fall into this time. */
+  private static final Duration STANDSTILL = Duration.ofMillis(1500);
+
+  /** A flapping link is down for only a second. */
+  private static final Duration FLAP = Duration.ofMillis(700);
 
   /** How often a failover may be ordered while its effect is awaited. */
   private static final int ORDERS = 6;
@@ -36,6 +46,9 @@ final class WatchedMember implements Victim {
 
   /** Those that the plan has not ended, though the member is back. */
   private final List<Episode> lapsed = new ArrayList<>();
+
+  /** Those that have silenced the member, until the plan ends them. */
+  private final Set<Episode> awaited = ConcurrentHashMap.newKeySet();
 
   /** What the member answered just before the fault that is about to be applied. */
   private Optional<String> lifeBefore = Optional.empty();
@@ -85,6 +98,9 @@ final class WatchedMember implements Victim {
       applyUntilAnotherLeads(episode);
     } else if (silences) {
       applyUntilSilent(episode);
+      watchForReturn(episode);
+    } else if (showsAsStandstill(episode)) {
+      applyUntilCutOff(episode);
     } else {
       Optional<String> note = commands.apply(episode);
       if (note.equals(Optional.of(CommandVictim.IDLE))
@@ -106,6 +122,7 @@ final class WatchedMember implements Victim {
   @Override
   public void release(List<Episode> remaining) throws IOException {
     inForce.retainAll(remaining);
+    awaited.retainAll(remaining);
     lapsed.retainAll(remaining);
     commands.release(remaining.stream().filter(episode -> !lapsed.contains(episode)).toList());
   }
@@ -113,12 +130,40 @@ final class WatchedMember implements Victim {
   @Override
   public void abandon() throws IOException {
     inForce.clear();
+    awaited.clear();
     commands.abandon();
   }
 
   /** A member that another fault has silenced, or may have, shows nothing more. */
   private boolean showsAsSilence(Episode episode) {
     return episode.action().stops() && inForce.stream().noneMatch(this::maySilence);
+  }
+
+  /** A bridge or a ring may cut only idle links, and a built-in cut is seen on its host. */
+  private boolean showsAsStandstill(Episode episode) {
+    return episode.action().cuts()
+        && !episode.effect().isPartial()
+        && !commands.confirms(episode)
+        && store.replicas().contains(name);
+  }
+
+  /**
+   * A leader, or several members together, may go on though cut off, and then the others stand
+   * still.
+   */
+  private void applyUntilCutOff(Episode episode) throws IOException {
+    boolean follows =
+        episode.nodes().size() == 1
+            && store.leader().filter(leader -> !leader.equals(name)).isPresent();
+    commands.apply(episode);
+    Standstill standstill =
+        new Standstill(
+            store,
+            follows ? List.of(name) : store.replicas(),
+            episode.effect().variant().equals(Effect.FLAPPING) ? FLAP : STANDSTILL);
+    if (!within(store.patience(), standstill)) {
+      throw unseen(episode, store.patience(), "the member went on answering and replicating");
+    }
   }
 
   /**
@@ -215,6 +260,23 @@ final class WatchedMember implements Victim {
     } finally {
       seen.cancel(false);
     }
+  }
+
+  /** A supervisor may bring the member back long before the plan does. */
+  private void watchForReturn(Episode episode) {
+    awaited.add(episode);
+    BooleanSupplier over = () -> !awaited.contains(episode);
+    Runnable watch =
+        () -> {
+          while (!Shell.await(over, System.nanoTime() + BETWEEN_RETURNS.toNanos())) {
+            if (store.life(name).isPresent()
+                && !over.getAsBoolean()
+                && commands.cameBack(episode)) {
+              return;
+            }
+          }
+        };
+    Threads.daemons("return-" + name).newThread(watch).start();
   }
 
   private boolean within(Duration limit, BooleanSupplier condition) {

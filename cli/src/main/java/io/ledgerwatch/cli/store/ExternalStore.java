@@ -334,12 +334,7 @@ public final class ExternalStore implements RunStore, MemberProbe {
       StoreSettings alone = settings.at(List.of(Servers.of(settings).named(member).endpoint()));
       return adapter.members(alone).stream().findFirst().map(answer -> "");
     }
-    String copy =
-        IntStream.range(0, settings.endpoints().size())
-            .filter(index -> Node.memberName(index).equals(member))
-            .mapToObj(store.copies()::get)
-            .findFirst()
-            .orElseThrow();
+    String copy = copyOf(member);
     return store
         .state(copy)
         .thenCompose(
@@ -351,6 +346,28 @@ public final class ExternalStore implements RunStore, MemberProbe {
         .orTimeout(TO_ANSWER.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(silent -> Optional.empty())
         .join();
+  }
+
+  @Override
+  public List<String> replicas() {
+    int count = settings.endpoints().size();
+    return settings.layout().sharded() || watched().copies().size() < count
+        ? List.of()
+        : IntStream.range(0, count).mapToObj(Node::memberName).toList();
+  }
+
+  @Override
+  public Optional<Long> newest(String member) {
+    return watched()
+        .newest(copyOf(member))
+        .thenApply(Optional::of)
+        .orTimeout(TO_ANSWER.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(silent -> Optional.empty())
+        .join();
+  }
+
+  private String copyOf(String member) {
+    return watched().copies().get(replicas().indexOf(member));
   }
 
   /**

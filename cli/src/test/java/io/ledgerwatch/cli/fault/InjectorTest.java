@@ -14,6 +14,7 @@ import io.ledgerwatch.cli.process.Supervisor;
 import io.ledgerwatch.harness.facts.FaultRecord;
 import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.report.AppliedFault;
+import io.ledgerwatch.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +46,8 @@ class InjectorTest {
   private FaultRecordBook book;
   private Plan plan;
   private boolean oneEndpoint;
+  private Duration patience = Duration.ofSeconds(2);
+  private List<String> replicas = List.of();
 
   private Injector start(String toml) throws IOException {
     plan =
@@ -113,6 +116,18 @@ class InjectorTest {
     }
 
     @Override
+    public List<String> replicas() {
+      return replicas;
+    }
+
+    /** A member stands still while it has a file of that name. */
+    @Override
+    public Optional<Long> newest(String member) {
+      return life(member)
+          .map(life -> Files.exists(dir.resolve(member + ".behind")) ? 0 : System.nanoTime());
+    }
+
+    @Override
     public Optional<String> serverBehind(String member) {
       return Optional.of(Files.exists(dir.resolve("moved")) ? "the standby" : "the primary");
     }
@@ -124,7 +139,7 @@ class InjectorTest {
 
     @Override
     public Duration patience() {
-      return Duration.ofSeconds(2);
+      return patience;
     }
   }
 
@@ -367,7 +382,7 @@ class InjectorTest {
   }
 
   @Test
-  void aRestartEndsWhatWasInForceAndRunsNoCommandTwice() throws IOException {
+  void aRestartEndsWhatWasInForceAndAppliesAgainOnlyWhatStillLasts() throws IOException {
     Injector first =
         start(
             """
@@ -387,9 +402,13 @@ class InjectorTest {
         .asString()
         .contains("on member-2", "clean");
 
-    restartAt(9000).close();
+    Injector second = restartAt(9000);
+    assertThat(dir.resolve("member-2.silent")).exists();
+    assertThat(second.down()).containsExactly("member-2");
     assertThat(folder.log("member-1")).hasContent("1\n3\n5\n7\n9");
-    assertThat(folder.log("member-2")).hasContent("1\nresumed");
+    restartAt(10_000);
+    restartAt(61_000).close();
+    assertThat(folder.log("member-2")).content().matches("1\nresumed\n(\\d+\nresumed\n){2}");
     assertThat(dues().inForce(node -> true)).isEmpty();
     assertThat(dues().unproven(FaultObligationsTest.clock(10_000, 0, 0))).isEmpty();
     assertThat(failed).isEmpty();
@@ -808,8 +827,69 @@ class InjectorTest {
     assertThat(book.known().inForce()).hasSameSizeAs(failed);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "partition, member-2, nothing, false",
+    "isolate, member-1, nothing, false",
+    "isolate, member-2, member-2.behind, false",
+    "partition, member-2, member-1.silent, true",
+    "isolate, member-2, member-1.behind, true",
+    "isolate, member-1, member-2.behind, true"
+  })
+  void aTeamsOwnCutCountsOnceItsMemberIsSeenToBeCutOff(
+      String action, String leads, String effect, boolean counts) throws IOException {
+    replicas = List.of("member-1", "member-2");
+    leader = leads;
+    patience = Duration.ofSeconds(counts ? 60 : 2);
+
+    try (Injector injector =
+        start(
+            """
+            faults = [{at='1s', action='%1$s', target='member-1', for='1s'}]
+            store = {kind = 'etcd', endpoints = ['a:1', 'b:2'], commands = {%1$s = 'touch $LEDGERWATCH_RUN/%2$s', heal = 'true'}}
+            """
+                .formatted(action, effect))) {
+      advance(injector, 1000);
+      advance(injector, 2000);
+    }
+
+    assertThat(failed).hasSize(counts ? 0 : 1).allMatch(text -> text.contains("went on answering"));
+    assertThat(reported).hasSize(counts ? 2 : 0).allMatch(fault -> !fault.text().contains("ran"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"slow", "clock"})
+  @KnownIssue(
+      value =
+          "a team's own command that slows a member or shifts its clock is not checked for an effect",
+      failsWith = "not to be empty")
+  void aTeamsOwnCommandThatDoesNothingBarsAPass(String action) throws IOException {
+    strike(action, "%1$s = 'true', undo-%1$s = 'true'".formatted(action));
+    assertThat(failed).isNotEmpty();
+  }
+
   @Test
-  void ofAPartitionOnlyTheCommandIsKnown() throws IOException {
+  void aKillEndsInTheReportWhenASupervisorHasTheMemberBack() throws IOException {
+    try (Injector injector =
+        start(
+            """
+            faults = [{at='1s', action='kill', target='member-1', for='60s'}]
+            store = {kind = 'etcd', endpoints = ['a:1', 'b:2'], commands = {kill = 'STOP', restart = 'echo up'}}
+            """)) {
+      advance(injector, 1000);
+      advance(injector, 3000);
+      Files.delete(dir.resolve("member-1.silent"));
+      await().until(() -> book.of(1).values().stream().allMatch(one -> one.untilMillis() != null));
+      advance(injector, 61_000);
+    }
+
+    assertThat(reported).last().extracting(AppliedFault::untilMillis).isEqualTo(3000L);
+    assertThat(folder.log("member-1")).hasContent("up");
+    assertThat(failed).isEmpty();
+  }
+
+  @Test
+  void ofAPartitionOfAGatewayOnlyTheCommandIsKnown() throws IOException {
     strike("partition", "partition = 'true', heal = 'true'");
     assertThat(failed).isEmpty();
     assertThat(reported).allSatisfy(fault -> assertThat(fault.text()).contains("the command ran"));
