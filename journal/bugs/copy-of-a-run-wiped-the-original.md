@@ -6,6 +6,6 @@
 
 **Fix.** The link is relative, and an absolute one from an earlier release is read as a place in the folder that holds it. A mount point that leads out of the folder is refused, and so is one on which another disk is mounted. The same mistake was in four more places. An undo command got the stored process id and data folder of a node. The reaper took a process for its own if the process's path only ended like the folder's, or if it had got a stored id later. A live process's shared memory for its clock was deleted by a stored id. And a moved run left its disks mounted. `clean` also refuses a copy of a live run's folder, whose faults it would end early.
 
-**Test.** `CopiedFolderTest` and `NotedFaultsTest`. The shared memory, the moved disks and the copy of a live run have no test of their own.
+**Test.** `CopiedFolderTest`, `NotedFaultsTest` and `OwedUndosIT`. The shared memory and the moved disks have no test of their own.
 
 **Cost.** None.

@@ -2,6 +2,8 @@ package io.ledgerwatch.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.cli.node.Life;
+import io.ledgerwatch.cli.node.RunFolder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -41,6 +43,26 @@ class OwedUndosIT {
     try (Program clean = Program.start(dir, "clean plan.toml", at(dir))) {
       assertThat(clean.status()).isEqualTo(3);
       assertThat(clean.output()).contains(note + " is damaged");
+    }
+  }
+
+  /** This process stands in for the launcher of the original. */
+  @Test
+  void aCopyOfALiveRunsFolderIsNotCleaned() throws Exception {
+    RunFolder copy = new RunFolder(dir.resolve("copy"));
+    Files.createDirectories(copy.state());
+    Files.copy(dir.resolve("plan.toml"), copy.plan());
+    Files.writeString(copy.idFile(), "7");
+    Life self = Life.current();
+    Files.writeString(
+        Files.createDirectories(dir.resolve(".local/state/ledgerwatch/owing")).resolve("a.note"),
+        """
+        {"root": "%s/original", "prefix": "", "endpoints": [], "faults": true, "id": "7",
+         "pid": %d, "began": "%d"}"""
+            .formatted(dir, self.pid(), self.began()));
+    try (Program clean = Program.start(dir, "clean plan.toml --out copy", at(dir))) {
+      assertThat(clean.status()).isEqualTo(2);
+      assertThat(clean.errors()).contains("a run is under way");
     }
   }
 

@@ -90,6 +90,13 @@ public final class CleanCommand implements Callable<Integer> {
         throw underWay(note.pid());
       }
     }
+    String id = out == null ? "" : new RunFolder(out).id();
+    for (Note note : OwingRuns.all()) {
+      // A copy of a live run's folder has its record of faults, and none of its locks.
+      if (!id.isEmpty() && note.id().equals(id) && note.launcherLives()) {
+        throw underWay(note.pid());
+      }
+    }
     // A removal that is cut short may leave the prefix held, so a signal waits for it.
     try (Signal signal = new Signal()) {
       // The faults come first, as the store may answer nothing while they last.

@@ -360,6 +360,7 @@ public final class Launcher {
       objections = watch.run();
     }
     if (watch.failed() && !interrupt.happened()) {
+      deployment.space().giveBack();
       new LossLister(deployment).list(reporter());
     }
     if (watch.passed()) {
