@@ -83,7 +83,7 @@ final class TotalWatch implements SideCheck {
 
   private long askedFor;
 
-  /** The heartbeat that the last right sum showed. */
+  /** The heartbeat that the last right sum showed; 0 until the close owes one. */
   private long rightAt;
 
   private String trouble = "";
@@ -291,7 +291,8 @@ final class TotalWatch implements SideCheck {
   }
 
   private void takeRight(OwnTotal.Answer answer, Heartbeat shown, Look before) {
-    rightAt = shown.ordinal();
+    // A sum can show the last heartbeat before that is acknowledged, and so before it is owed.
+    rightAt = owed > 0 ? shown.ordinal() : 0;
     trouble = "";
     shortInARow = 0;
     excused = false;

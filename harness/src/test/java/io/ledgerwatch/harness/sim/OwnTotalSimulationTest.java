@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.OwnTotal;
@@ -9,6 +10,7 @@ import io.ledgerwatch.api.Pins;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
@@ -58,6 +60,34 @@ class OwnTotalSimulationTest {
   void aSoundStorePasses() {
     assertThat(Schedules.requireAllHold(8, seed -> summing(new SoundSchedule(eitherSign(seed)))))
         .containsKey("right sum");
+  }
+
+  @Test
+  void aSumThatShowsTheLastHeartbeatBeforeThatIsAcknowledgedIsAskedForAgain() {
+    Schedules.requireAllHold(
+        2,
+        seed ->
+            summing(
+                new SoundSchedule(seed) {
+                  @Override
+                  public void plan() {
+                    troubled = false;
+                  }
+
+                  @Override
+                  public Store connect(SimNode node) {
+                    return new ForwardingStore(super.connect(node)) {
+                      @Override
+                      public CompletableFuture<Commits> commit(Transactions batch) {
+                        return super.commit(batch)
+                            .thenCompose(
+                                reply ->
+                                    Futures.after(node, Duration.ofMillis(500))
+                                        .thenApply(late -> reply));
+                      }
+                    };
+                  }
+                }));
   }
 
   @Test
