@@ -201,7 +201,9 @@ public final class GtidLog implements Binlog {
 
   private Beginning beginning(Connection connection) throws SQLException {
     Beginning last = beginning;
-    return last != null && last.holds(connection) ? last : readBeginning(connection);
+    return last != null && last.holds(connection) && last.group().equals(group(connection))
+        ? last
+        : readBeginning(connection);
   }
 
   private Beginning readBeginning(Connection connection) throws SQLException {
@@ -296,6 +298,7 @@ public final class GtidLog implements Binlog {
         file -> connections.call(on -> beginning(on).startOf(on, file)),
         () -> ServerTokens.loadedAt(connections, database),
         () -> connections.call(GroupNumbers::areUnordered),
+        () -> connections.call(this::group).origin(),
         reigns);
   }
 

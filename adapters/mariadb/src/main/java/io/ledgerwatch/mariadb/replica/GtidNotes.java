@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** What feeds have learned of a binlog in one life of its server. Thread-safe. */
 final class GtidNotes implements GtidOrder.Notes {
@@ -17,6 +18,7 @@ final class GtidNotes implements GtidOrder.Notes {
   private final Function<String, GtidPlace> heads;
   private final LongSupplier loadedAt;
   private final BooleanSupplier unordered;
+  private final Supplier<String> groupOrigin;
   private final Reigns reigns;
 
   /** By the count before them. */
@@ -31,7 +33,9 @@ final class GtidNotes implements GtidOrder.Notes {
       Function<String, GtidPlace> heads,
       LongSupplier loadedAt,
       BooleanSupplier unordered,
+      Supplier<String> groupOrigin,
       Reigns reigns) {
+    this.groupOrigin = groupOrigin;
     this.unordered = unordered;
     this.loadedAt = loadedAt;
     this.heads = heads;
@@ -51,6 +55,11 @@ final class GtidNotes implements GtidOrder.Notes {
   @Override
   public boolean isGroupUnordered() {
     return unordered.getAsBoolean();
+  }
+
+  @Override
+  public String groupOrigin() {
+    return groupOrigin.get();
   }
 
   @Override

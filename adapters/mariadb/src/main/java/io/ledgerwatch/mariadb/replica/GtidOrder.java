@@ -8,7 +8,9 @@ import io.ledgerwatch.mariadb.binlog.CommitReader.Commit;
 import io.ledgerwatch.mariadb.binlog.Doubt;
 import io.ledgerwatch.mariadb.binlog.Gtid;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +21,11 @@ final class GtidOrder implements CommitOrder {
   private static final int SPACING = 1000;
 
   private final GroupNumbers group;
-  private final GroupSorter<Logged> sorter;
+  private final LongSupplier nanoTime;
+
+  /** By origin, as a group that is formed again may have another name. Empty outside a group. */
+  private final Map<String, GroupSorter<Logged>> sorters = new LinkedHashMap<>();
+
   private final Notes notes;
   private final long after;
   private GtidSet counted;
@@ -30,10 +36,8 @@ final class GtidOrder implements CommitOrder {
   /** The commit that an earlier feed saw where this one begins, until this one has seen it too. */
   private @Nullable Gtid expected;
 
-  /** The server that made the commit being read, and the one that made the group's last. */
+  /** The server that made the commit being read. */
   private long maker;
-
-  private long primary;
 
   /** Whether two members may have written at once, which leaves no order from there on. */
   private boolean unordered;
@@ -55,6 +59,9 @@ final class GtidOrder implements CommitOrder {
 
     /** Asks the member what {@link GroupNumbers#areUnordered} tells. */
     boolean isGroupUnordered();
+
+    /** Asks the member for the origin that its group gives to commits now. */
+    String groupOrigin();
 
     void place(GtidPlace place);
 
@@ -79,7 +86,7 @@ final class GtidOrder implements CommitOrder {
     this.after = after;
     this.group = group;
     this.notes = notes;
-    sorter = new GroupSorter<>(group, nanoTime);
+    this.nanoTime = nanoTime;
     counted = group.filled(start.before());
     behind = counted.size() - start.before().size();
     expected = start.first();
@@ -110,13 +117,13 @@ final class GtidOrder implements CommitOrder {
     GtidPlace start = notes.startOf(next);
     file = next;
     afterRestart |= start.afterRestart();
-    if (start.before().size() != counted.size() - behind + sorter.size()) {
+    if (start.before().size() != counted.size() - behind + held()) {
       if (start.before().size() < counted.size() - behind && Reign.end(counted.size()) > after) {
         throw new StoreException(StoreException.Kind.UNAVAILABLE, file + " goes back");
       }
       counted = group.filled(start.before());
       behind = counted.size() - start.before().size();
-      sorter.clear();
+      sorters.clear();
       requireNotWanted();
     }
   }
@@ -150,10 +157,10 @@ final class GtidOrder implements CommitOrder {
       requireNotWanted();
     }
     afterRestart = false;
-    if (counted.size() % SPACING == 0 && sorter.size() + behind == 0) {
+    if (counted.size() % SPACING == 0 && held() + behind == 0) {
       notes.place(new GtidPlace(file, offset, counted.copy(), false, gtid));
     }
-    if (!isGroups(gtid) && Reign.end(counted.sizeWith(gtid)) < after) {
+    if (!inGroup() && Reign.end(counted.sizeWith(gtid)) < after) {
       var unused = count(new Logged(gtid, List.of(), null, false));
       passingOver = true;
       return false;
@@ -166,8 +173,10 @@ final class GtidOrder implements CommitOrder {
 
   @Override
   public List<Commit> ends(Gtid gtid, CommitEvents events) {
-    boolean newPrimary = isGroups(gtid) && group.hasBlocks() && maker != primary;
-    unordered = unordered || (newPrimary && primary != 0 && notes.isGroupUnordered());
+    GroupSorter<Logged> sorter =
+        inGroup() ? sorters.computeIfAbsent(gtid.origin(), this::newSorter) : null;
+    unordered =
+        unordered || (sorter != null && sorter.isNewPrimary(maker) && notes.isGroupUnordered());
     Logged commit =
         new Logged(
             gtid,
@@ -178,30 +187,44 @@ final class GtidOrder implements CommitOrder {
                 .map(why -> new Unread(gtid, why, events.isEditWithoutRows()))
                 .orElse(null),
             events.writesByText());
-    if (!isGroups(gtid)) {
+    if (sorter == null) {
       return count(commit);
     }
     List<Commit> ready = new ArrayList<>();
-    if (newPrimary) {
-      // A new primary writes only when it has applied every commit of the old one.
-      primary = maker;
-      sorter.stopWaiting();
-      ready.addAll(idles());
+    for (GroupSorter<Logged> other : sorters.values()) {
+      if (!other.equals(sorter)) {
+        other.overtake();
+        release(other, ready);
+      }
     }
-    sorter.hold(gtid.number(), commit);
-    ready.addAll(idles());
-    return List.copyOf(ready);
+    sorter.hold(gtid.number(), maker, commit);
+    release(sorter, ready);
+    return ready;
   }
 
   @Override
   public List<Commit> idles() {
     List<Commit> ready = new ArrayList<>();
+    sorters.values().forEach(sorter -> release(sorter, ready));
+    return ready;
+  }
+
+  private GroupSorter<Logged> newSorter(String origin) {
+    boolean isName = origin.equals(group.origin()) || origin.equals(notes.groupOrigin());
+    return new GroupSorter<>(
+        new GroupNumbers(origin, group.hasBlocks()), isName, counted, nanoTime);
+  }
+
+  private void release(GroupSorter<Logged> sorter, List<Commit> ready) {
     for (Optional<Logged> next = sorter.next(counted);
         next.isPresent();
         next = sorter.next(counted)) {
       ready.addAll(count(next.get()));
     }
-    return ready;
+  }
+
+  private int held() {
+    return sorters.values().stream().mapToInt(GroupSorter::size).sum();
   }
 
   private List<Commit> count(Logged commit) {
@@ -238,6 +261,10 @@ final class GtidOrder implements CommitOrder {
       throw new StoreException(StoreException.Kind.UNAVAILABLE, file + " was replaced");
     }
     expected = null;
+  }
+
+  private boolean inGroup() {
+    return !group.equals(GroupNumbers.NO_GROUP);
   }
 
   private boolean isGroups(Gtid gtid) {

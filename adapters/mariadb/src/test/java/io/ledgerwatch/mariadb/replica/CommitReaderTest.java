@@ -17,7 +17,7 @@ class CommitReaderTest {
   @Test
   void anUnknownEventIsPassedOverOnlyIfTheServerAllowsThat() {
     GtidPlace start = new GtidPlace("first", 4, GtidSet.parse(""), false, null);
-    GtidNotes notes = new GtidNotes(file -> start, () -> 0, () -> false, new Reigns());
+    GtidNotes notes = new GtidNotes(file -> start, () -> 0, () -> false, () -> "", new Reigns());
     Database bank = new Database(Product.MARIADB, "bank");
     CommitReader reader =
         new CommitReader(

@@ -19,6 +19,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GtidOrderTest {
   private static final GroupNumbers ONE_PRIMARY = new GroupNumbers("g:", true);
@@ -29,7 +31,9 @@ class GtidOrderTest {
   private final List<Long> positions = new ArrayList<>();
   private final AtomicLong nanos = new AtomicLong();
   private final AtomicBoolean allWrite = new AtomicBoolean();
-  private final GtidNotes notes = new GtidNotes(heads::get, () -> 0, allWrite::get, reigns);
+  private String name = "g:";
+  private final GtidNotes notes =
+      new GtidNotes(heads::get, () -> 0, allWrite::get, () -> name, reigns);
   private GtidOrder order;
 
   @Test
@@ -90,6 +94,59 @@ class GtidOrderTest {
     idle(3);
 
     assertThat(names()).containsExactly("g:11", "g:1000001", "g:1000002", "g:12", "g:13");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aPrimaryThatIsDealtLowerNumbersKeepsItsOrderWhetherOrNotItsReaderIsBehind(int seconds) {
+    open("g:1-10", ONE_PRIMARY);
+    order.madeBy(1, 0);
+    log("g:", 11);
+    order.madeBy(2, 0);
+    log("g:", 1_000_002, 1_000_001);
+    idle(seconds);
+    log("g:", 12, 1_000_003, 14, 13);
+    idle(6);
+
+    assertThat(names())
+        .containsExactly("g:11", "g:1000001", "g:1000002", "g:1000003", "g:12", "g:13", "g:14");
+  }
+
+  @Test
+  void aGroupsNewNameIsSortedByAFeedThatWasOpenedUnderTheOldOne() {
+    open("g:1-10", ALL_WRITE);
+    log("g:", 11);
+    name = "h:";
+    log("h:", 2, 3);
+    idle(60);
+    log("h:", 1);
+
+    assertThat(names()).containsExactly("g:11", "h:1", "h:2", "h:3");
+  }
+
+  @Test
+  void aGroupsOldNameIsSortedByAFeedThatIsOpenedUnderTheNewOne() {
+    open("f:1-10", ALL_WRITE);
+    log("f:", LongStream.rangeClosed(12, 1000).toArray());
+    log("f:", 11);
+    log("g:", 2, 1);
+
+    assertThat(names()).startsWith("f:11", "f:12").endsWith("f:1000", "g:1", "g:2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void anotherOriginKeepsItsPlaceInANewBlockThoughItHasAGap(int seconds) {
+    open("g:1-10", ONE_PRIMARY);
+    order.madeBy(2, 0);
+    log("g:", 1_000_001);
+    idle(seconds);
+    log("x:", 5);
+    idle(seconds);
+    log("g:", 1_000_002);
+    idle(3);
+
+    assertThat(names()).containsExactly("g:1000001", "x:5", "g:1000002");
   }
 
   @Test
