@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.process;
 
+import io.ledgerwatch.api.kit.HaltNote;
 import io.ledgerwatch.cli.node.NodeMain;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Node;
@@ -51,6 +52,7 @@ public final class NodeProcess {
   private final Path dataDir;
   private final RunFolder folder;
   private final Program program;
+  private final Breakdowns breakdowns;
 
   /** The processes of this life that were ever seen, for those that outlive their parent. */
   private final Set<ProcessHandle> seen = new LinkedHashSet<>();
@@ -108,6 +110,7 @@ public final class NodeProcess {
     this.address = address;
     this.dataDir = dataDir;
     this.program = program;
+    breakdowns = new Breakdowns(folder.log(node.name()), HaltNote.of(dataDir));
     command = registering(program.first);
   }
 
@@ -340,6 +343,12 @@ public final class NodeProcess {
   /** What to tell the user if it has failed by itself, rather than been killed. */
   public synchronized Optional<String> crash() {
     return ownEnd().filter(any -> !refusedDamage());
+  }
+
+  /** Its {@link Breakdowns} since the last call, unless a fault has damaged its files. */
+  public List<String> newBreakdowns() {
+    boolean excused = damaged;
+    return breakdowns.news().stream().filter(any -> !excused).toList();
   }
 
   private Optional<String> ownEnd() {

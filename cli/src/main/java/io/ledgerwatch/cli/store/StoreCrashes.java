@@ -15,26 +15,36 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Notices members of a throwaway cluster that die though nothing killed them. */
+/** Notices members of a throwaway cluster that die, or stop applying commits, by themselves. */
 public final class StoreCrashes {
   /** A server that crashes drops its connections first, and then writes its stack trace. */
   private static final Duration TO_DIE = Duration.ofSeconds(5);
 
   private final Supervisor supervisor;
   private final Set<Long> told = new HashSet<>();
+  private final Set<Node> brokenDown = new HashSet<>();
 
   public StoreCrashes(Supervisor supervisor) {
     this.supervisor = supervisor;
   }
 
-  /** A reason for each crash since the last call. */
+  /** A reason for each crash since the last call, and for each member's first breakdown. */
   public List<Reason> news() {
     List<Reason> reasons = new ArrayList<>();
     for (NodeProcess process : supervisor.nodes()) {
+      if (process.node().role() != Node.Role.MEMBER) {
+        continue;
+      }
+      for (String what : process.newBreakdowns()) {
+        if (brokenDown.add(process.node())) {
+          String text =
+              "%s broke down, and no fault had damaged its files: %.700s"
+                  .formatted(process.node().name(), what);
+          reasons.add(new Reason(ReasonCode.STORE_CRASHED, text));
+        }
+      }
       Optional<String> crash = process.crash();
-      if (process.node().role() == Node.Role.MEMBER
-          && crash.isPresent()
-          && told.add(process.pid())) {
+      if (crash.isPresent() && told.add(process.pid())) {
         String text = "The store crashed, with no fault to kill it: " + crash.get();
         reasons.add(new Reason(ReasonCode.STORE_CRASHED, text + logEnd(process)));
       }

@@ -1,6 +1,7 @@
 package io.ledgerwatch.mariadb.cluster;
 
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.HaltNote;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.VotedOut;
 import java.io.IOException;
@@ -121,6 +122,9 @@ final class GaleraOperator implements ClusterOperator {
       Phase phase = states.get(i).phase();
       if (phase == Phase.PRIMARY || phase == Phase.WAITING) {
         votedOutAt.remove(i);
+      } else if (phase == Phase.VOTED_OUT) {
+        HaltNote.of(folders.get(i))
+            .write("it could not apply a commit, and Galera voted it out as inconsistent");
       }
       if (mayJoin(states.get(i), states)) {
         waiting.get(i).ifPresent(file -> answer(file, "go", "join"));

@@ -31,15 +31,12 @@ final class GroupOperator implements ClusterOperator {
   /** Members that are merely cut off from each other get their majority back by themselves. */
   private static final Duration CUT_LIMIT = Duration.ofSeconds(30);
 
-  /** The errors are those of a row that is missing, a row too many, and a missing table. */
   private static final String STATE =
       """
       SELECT @@server_id, @@server_uuid, @@gtid_executed, NOT @@read_only,
         coalesce(max(if(member_id = @@server_uuid, member_state, NULL)), 'OFFLINE'),
         coalesce(sum(member_state = 'ONLINE'), 0),
-        2 * coalesce(sum(member_state IN ('ONLINE', 'RECOVERING')), 0) > count(*),
-        EXISTS (SELECT 1 FROM performance_schema.replication_applier_status_by_worker
-          WHERE last_error_number IN (1032, 1062, 1146))
+        2 * coalesce(sum(member_state IN ('ONLINE', 'RECOVERING')), 0) > count(*)
       FROM performance_schema.replication_group_members""";
 
   private static final String APPLIER = " FOR CHANNEL 'group_replication_applier'";
@@ -73,7 +70,11 @@ final class GroupOperator implements ClusterOperator {
       String phase,
       int online,
       boolean seesMajority,
-      boolean halted) {
+      Optional<Conflict> conflict) {
+    boolean halted() {
+      return conflict.isPresent();
+    }
+
     boolean isWell() {
       return phase.equals("ONLINE") && seesMajority;
     }
@@ -154,12 +155,13 @@ final class GroupOperator implements ClusterOperator {
 
   /** A founder is a majority by itself, so it lets nobody in until another has joined it. */
   private void watch(TendedServer member, State state) {
-    if (halted.computeIfAbsent(member, any -> new Spell()).outlasts(INQUEST, state.halted)) {
+    state.conflict.ifPresent(member::report);
+    if (halted.computeIfAbsent(member, any -> new Spell()).outlasts(INQUEST, state.halted())) {
       member.discard("it could not apply a commit");
-    } else if (state.phase.equals("ERROR") && !state.halted) {
+    } else if (state.phase.equals("ERROR") && !state.halted()) {
       member.restart(state.life, "it has dropped out of the group");
     } else if (!admitted.contains(state.life)
-        && (state.halted || (state.isWell() && state.online > 1))) {
+        && (state.halted() || (state.isWell() && state.online > 1))) {
       member.recast(state.life, JOIN_LIMIT, Roles.admit(Product.MYSQL));
       admitted.add(state.life);
     }
@@ -230,6 +232,7 @@ final class GroupOperator implements ClusterOperator {
   }
 
   private static State state(Connection connection) throws SQLException {
+    Optional<Conflict> conflict = Conflict.ask(Product.MYSQL, connection);
     return Sql.list(
             connection,
             row ->
@@ -241,7 +244,7 @@ final class GroupOperator implements ClusterOperator {
                     row.getString(5),
                     row.getInt(6),
                     row.getBoolean(7),
-                    row.getBoolean(8)),
+                    conflict),
             STATE)
         .get(0);
   }

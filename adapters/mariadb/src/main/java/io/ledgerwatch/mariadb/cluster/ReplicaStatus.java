@@ -5,6 +5,7 @@ import io.ledgerwatch.mariadb.server.ReplicaChannel;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -12,7 +13,7 @@ import java.util.Set;
  *
  * @param life its server id, which is new at each start
  */
-record ReplicaStatus(long life, LastGtids executed, Link link) {
+record ReplicaStatus(long life, LastGtids executed, Link link, Optional<Conflict> conflict) {
   /** On MariaDB and on MySQL: the source lacks the replica's position. */
   private static final Set<Integer> CANNOT_SERVE = Set.of(1236, 13114);
 
@@ -42,11 +43,16 @@ record ReplicaStatus(long life, LastGtids executed, Link link) {
             .map(channel -> link(product, channel))
             .findFirst()
             .orElse(Link.NONE);
+    Optional<Conflict> conflict =
+        link.halted ? Conflict.ask(product, connection) : Optional.empty();
     return Sql.list(
             connection,
             row ->
                 new ReplicaStatus(
-                    row.getLong(1), LastGtids.of(row.getString(2), row.getString(3)), link),
+                    row.getLong(1),
+                    LastGtids.of(row.getString(2), row.getString(3)),
+                    link,
+                    conflict),
             "SELECT @@server_id, "
                 + product.either(
                     "@@gtid_binlog_pos, @@gtid_binlog_state", "@@gtid_executed, @@gtid_executed"))

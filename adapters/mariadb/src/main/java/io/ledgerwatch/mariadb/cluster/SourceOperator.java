@@ -121,6 +121,9 @@ final class SourceOperator implements ClusterOperator {
   }
 
   private Map<TendedServer, ReplicaStatus> ask(List<TendedServer> whom) {
-    return TendedServer.askEach(whom, connection -> ReplicaStatus.ask(roles.product(), connection));
+    Map<TendedServer, ReplicaStatus> states =
+        TendedServer.askEach(whom, connection -> ReplicaStatus.ask(roles.product(), connection));
+    states.forEach((member, state) -> state.conflict().ifPresent(member::report));
+    return states;
   }
 }

@@ -75,6 +75,11 @@ final class TendedServer {
     return orders.hasData();
   }
 
+  /** Tells the run, which cannot pass once a clone has hidden that. */
+  void report(Conflict conflict) {
+    orders.haltNote().write(conflict.sentence());
+  }
+
   void discard(String why) {
     orders.discard(why);
   }

@@ -11,6 +11,7 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.HaltNote;
 import io.ledgerwatch.api.kit.Retry;
 import io.ledgerwatch.mariadb.MariaAdapter;
 import io.ledgerwatch.mariadb.MysqlAdapter;
@@ -32,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The operators on real servers, with no harness. */
@@ -77,6 +79,32 @@ class FailoverTest {
                       .distinct()
                       .count()
                   == 1);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"MYSQL, semi-sync", "MYSQL, group", "MARIADB, semi-sync"})
+  void aMemberThatStopsAtARowTooManyIsReported(Product product, String replication)
+      throws IOException {
+    try (TendedCluster cluster = started(product, replication)) {
+      insert(cluster, 1);
+      int other = (cluster.leader() + 1) % 3;
+      await("the first row", () -> firstAnswer(cluster, other).contains(1));
+      String unlock = product.either("DO 0", "SET GLOBAL super_read_only = OFF");
+      cluster
+          .admin(other)
+          .once(
+              LIMIT,
+              on ->
+                  Sql.update(on, unlock)
+                      + Sql.update(on, "SET sql_log_bin = OFF")
+                      + Sql.update(on, insert(2)));
+
+      insert(cluster, 2);
+
+      HaltNote note = HaltNote.of(cluster.folder(other));
+      await("a note", () -> note.read().isPresent());
+      assertThat(note.read().orElseThrow()).contains("error 1062", "ledgerwatch.t");
     }
   }
 
@@ -164,6 +192,7 @@ class FailoverTest {
     cluster.start(0, 1, 2);
     for (int member = 0; member < 3; member++) {
       assertThat(firstAnswer(cluster, member)).containsExactly(1, 2, 3, 4);
+      assertThat(HaltNote.of(cluster.folder(member)).read()).isEmpty();
     }
   }
 

@@ -2,6 +2,7 @@ package io.ledgerwatch.mariadb.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class GroupOperatorTest {
@@ -13,6 +14,7 @@ class GroupOperatorTest {
   }
 
   private static GroupOperator.State primarySeeing(int online) {
-    return new GroupOperator.State(11, "a", LastGtids.of(""), true, "ONLINE", online, true, false);
+    return new GroupOperator.State(
+        11, "a", LastGtids.of(""), true, "ONLINE", online, true, Optional.empty());
   }
 }
