@@ -38,7 +38,8 @@ record Filters(Map<String, String> settings) {
                 Map.of(
                     "binlog_do_db", row.getString("Binlog_Do_DB"),
                     "binlog_ignore_db", row.getString("Binlog_Ignore_DB")),
-            product == Product.MARIADB || variables.getOrDefault("version", "").startsWith("8.0.")
+            product == Product.MARIADB
+                    || variables.getOrDefault("version", "").matches("8\\.[01]\\..*")
                 ? "SHOW MASTER STATUS"
                 : "SHOW BINARY LOG STATUS")
         .forEach(all::putAll);

@@ -3,6 +3,7 @@ package io.ledgerwatch.mariadb.cluster;
 import io.ledgerwatch.api.LocalCluster.Member;
 import io.ledgerwatch.api.kit.Confinement;
 import io.ledgerwatch.api.kit.Endpoint;
+import io.ledgerwatch.api.kit.HaltNote;
 import io.ledgerwatch.api.kit.Options;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.Product;
@@ -100,7 +101,9 @@ final class LocalReplicas implements Formation {
     for (int i = 0; i < MEMBERS; i++) {
       Endpoint direct = new Endpoint("127.0.0.1", ports[i]);
       MariaServer server = new MariaServer(direct, admin, Optional.empty(), false, site.options());
-      managed.add(new TendedServer(ClusterSite.name(i), fronts[i], server, orders(i)));
+      managed.add(
+          new TendedServer(
+              ClusterSite.name(i), fronts[i], server, orders(i), HaltNote.of(site.folder(i))));
     }
     return replication == ReplicationMode.GROUP
         ? new GroupOperator(managed)
@@ -135,6 +138,9 @@ final class LocalReplicas implements Formation {
     all.put("character_set_server", "utf8mb4");
     all.put("collation_server", "utf8mb4_0900_ai_ci");
     all.put("replica_parallel_workers", "16");
+    // These are the defaults only from 8.0.27 on, and the newest releases lack the second.
+    all.put("replica_preserve_commit_order", "ON");
+    all.put("loose_replica_parallel_type", "LOGICAL_CLOCK");
     if (replication == ReplicationMode.GROUP) {
       all.put("group_replication_gtid_assignment_block_size", "1");
       all.put("group_replication_member_expel_timeout", "0");

@@ -3,7 +3,6 @@ package io.ledgerwatch.mariadb.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ledgerwatch.api.kit.AtomicFile;
-import io.ledgerwatch.api.kit.HaltNote;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -24,11 +23,6 @@ record Orders(Path folder) {
   /** The script removes the order last, so that is looked at first. */
   boolean awaitsData() {
     return !Files.exists(folder.resolve("fill")) && !hasData();
-  }
-
-  /** The member's own folder has this one's name, and lies beside the folder of all orders. */
-  HaltNote haltNote() {
-    return HaltNote.of(folder.resolve("../..").normalize().resolve(folder.getFileName()));
   }
 
   /** Kills the server, and has it ask for new data. */

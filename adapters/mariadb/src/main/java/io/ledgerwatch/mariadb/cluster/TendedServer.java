@@ -1,6 +1,7 @@
 package io.ledgerwatch.mariadb.cluster;
 
 import io.ledgerwatch.api.StoreException;
+import io.ledgerwatch.api.kit.HaltNote;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.Product;
@@ -21,13 +22,15 @@ final class TendedServer {
   private final int front;
   private final MariaServer admin;
   private final Orders orders;
+  private final HaltNote haltNote;
   private final Connections questions;
   private final Pool background = new Pool("tend", 1, CLONE_LIMIT);
   private CompletableFuture<Void> task = CompletableFuture.completedFuture(null);
   private volatile long doomedLife;
 
   /** {@code front} is the port that the other members dial. */
-  TendedServer(String name, int front, MariaServer admin, Orders orders) {
+  TendedServer(String name, int front, MariaServer admin, Orders orders, HaltNote haltNote) {
+    this.haltNote = haltNote;
     this.name = name;
     this.front = front;
     this.admin = admin;
@@ -77,7 +80,7 @@ final class TendedServer {
 
   /** Tells the run, which cannot pass once a clone has hidden that. */
   void report(Conflict conflict) {
-    orders.haltNote().write(conflict.sentence());
+    haltNote.write(conflict.sentence());
   }
 
   void discard(String why) {

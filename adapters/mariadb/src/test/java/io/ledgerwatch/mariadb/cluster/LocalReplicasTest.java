@@ -15,27 +15,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LocalReplicasTest {
-  @TempDir Path dir;
-
-  private List<LocalCluster.Member> group(Path binary) {
-    Map<String, String> options = Map.of("replication", "group", "binary", binary.toString());
-    return Throwaway.of(Product.MYSQL)
-        .orElseThrow()
-        .members(
-            dir,
-            new AtomicInteger(1000)::incrementAndGet,
-            port -> port,
-            new StoreSettings(List.of(), "ledgerwatch/", true, options));
-  }
-
   @Test
-  void aGroupThatIsLaidOutAgainForAnUpgradeIsTheSameGroup() throws IOException {
-    Path binary =
-        Files.writeString(
-            dir.resolve("mysqld"),
-            "#!/bin/sh\necho 'mysqld  Ver 8.4.2 for Linux on x86_64 (MySQL Community Server)'\n");
-    assertThat(binary.toFile().setExecutable(true)).isTrue();
+  void theOldestReleaseIsToldToApplyCommitsInTheirOrder(@TempDir Path dir) throws IOException {
+    Path server = Files.writeString(dir.resolve("mysqld"), "#!/bin/sh\necho mysqld Ver 8.0.26\n");
+    assertThat(server.toFile().setExecutable(true)).isTrue();
+    StoreSettings settings =
+        new StoreSettings(List.of(), "ledgerwatch/", true, Map.of("binary", server.toString()));
 
-    assertThat(group(binary)).isEqualTo(group(binary));
+    List<LocalCluster.Member> members =
+        Throwaway.of(Product.MYSQL)
+            .orElseThrow()
+            .members(dir, new AtomicInteger()::incrementAndGet, port -> port, settings);
+
+    assertThat(members.get(0).command())
+        .contains(
+            "--replica_preserve_commit_order=ON", "--loose_replica_parallel_type=LOGICAL_CLOCK");
   }
 }
