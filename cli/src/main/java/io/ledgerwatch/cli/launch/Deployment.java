@@ -313,6 +313,9 @@ public final class Deployment implements AutoCloseable {
       releasing = false;
       connection().close();
       connection = RunConnection.client(folder, Wiring.read(folder));
+      if (site.first()) {
+        ingredients.resume(store);
+      }
     }
     return run.isPresent();
   }

@@ -30,6 +30,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Applies a run's tables and shapes, repeats its jobs during the load, and counts what has worked.
@@ -67,6 +69,8 @@ final class IngredientRunner implements AutoCloseable {
   private final ScheduledExecutorService jobs;
   private final List<IngredientSupport.Session> sessions = new CopyOnWriteArrayList<>();
   private volatile long hurriesUntil = System.nanoTime();
+  private boolean hasJobs;
+  private boolean hasSeenLoad;
   private volatile boolean loading;
   private volatile boolean hasCommitted;
   private volatile boolean recoversSlowly;
@@ -116,24 +120,46 @@ final class IngredientRunner implements AutoCloseable {
         }
       }
     }
-    for (Ingredient.Kind kind : List.of(Ingredient.Kind.COMPANION, Ingredient.Kind.UPKEEP)) {
-      for (IngredientDefinition job : ofKind(kind)) {
-        IngredientSupport.Session on =
-            job.ingredient().onFollower() ? open(store, follower(store, job)) : opened;
-        for (int i = 0; i < job.sessions(); i++) {
-          repeat(on, job);
-        }
-      }
+    startJobs(job -> job.ingredient().onFollower() ? open(store, follower(store, job)) : opened);
+  }
+
+  /** For a fleet's first host. If an earlier life of it made the claim, the jobs died with that. */
+  void resume(RunStore store) {
+    if (!hasJobs && !jobs().isEmpty()) {
+      IngredientSupport.Session opened = open(store, store.settings());
+      startJobs(job -> opened);
     }
+  }
+
+  void startJobs(Function<IngredientDefinition, IngredientSupport.Session> sessionOf) {
+    for (IngredientDefinition job : jobs()) {
+      IngredientSupport.Session on = sessionOf.apply(job);
+      for (int i = 0; i < job.sessions(); i++) {
+        repeat(on, job);
+      }
+      hasJobs = true;
+    }
+  }
+
+  private List<IngredientDefinition> jobs() {
+    return Stream.of(Ingredient.Kind.COMPANION, Ingredient.Kind.UPKEEP)
+        .flatMap(kind -> use.stream().filter(one -> one.kind() == kind))
+        .toList();
   }
 
   /**
    * Tells what the load owes, and what this host has seen of it. The audit itself sees to the
    * statements, and needs only their errors.
    *
-   * @param known what the audit has heard so far
+   * @param facts what the audit has heard so far
    */
-  void tell(RunFolder folder, Exercise known, Consumer<Facts> audit) {
+  void tell(RunFolder folder, Facts facts, Consumer<Facts> audit) {
+    Exercise known = facts.part(Exercise.NONE);
+    boolean underLoad = facts.phase() == RunState.Phase.LOAD;
+    hasSeenLoad |= underLoad;
+    if (hasJobs && hasSeenLoad) {
+      audit.accept(Exercise.of(underLoad ? Exercise.Jobs.BEGUN : Exercise.Jobs.SEEN_THROUGH));
+    }
     List<String> owed =
         use.stream()
             .filter(one -> REPEATED.contains(one.kind()))
@@ -208,10 +234,6 @@ final class IngredientRunner implements AutoCloseable {
                     "ingredients.use: \"%s\" needs a throwaway cluster with a follower"
                         .formatted(job.name())))
         .settings();
-  }
-
-  private List<IngredientDefinition> ofKind(Ingredient.Kind kind) {
-    return use.stream().filter(one -> one.kind() == kind).toList();
   }
 
   private void repeat(IngredientSupport.Session on, IngredientDefinition job) {

@@ -25,7 +25,6 @@ import io.ledgerwatch.harness.auditor.ChangeFile;
 import io.ledgerwatch.harness.auditor.DiskHandIn;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.auditor.RunObserver.Known;
-import io.ledgerwatch.harness.facts.Exercise;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.harness.facts.Outages;
@@ -364,8 +363,7 @@ final class Watch {
         now ->
             deployment
                 .ingredients()
-                .tell(
-                    deployment.folder(), now.saved().facts().part(Exercise.NONE), observer::learn));
+                .tell(deployment.folder(), now.saved().facts(), observer::learn));
     if (!failed()) {
       observer.learn(Survivors.suspicions(List.of(deployment.folder())));
     }

@@ -3,8 +3,10 @@ package io.ledgerwatch.harness.facts;
 import io.ledgerwatch.audit.Explanation;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
+import io.ledgerwatch.audit.judge.Setting;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -22,23 +24,41 @@ import java.util.stream.Stream;
  * @param worked those that have
  * @param errors of each that has failed before it worked, one of the store's messages
  * @param transfers how many must commit, however long that takes
+ * @param jobs whether the host that repeats the jobs was there to the end of the load
  */
 public record Exercise(
-    List<String> ingredients, List<String> worked, Map<String, String> errors, long transfers)
+    List<String> ingredients,
+    List<String> worked,
+    Map<String, String> errors,
+    long transfers,
+    Jobs jobs)
     implements Part<Exercise> {
-  public static final Exercise NONE = new Exercise(List.of(), List.of(), Map.of(), 0);
+  public static final Exercise NONE = new Exercise(List.of(), List.of(), Map.of(), 0, Jobs.NONE);
+
+  /** Each follows the one before it. Run folders store these names. */
+  public enum Jobs {
+    NONE,
+    BEGUN,
+    SEEN_THROUGH
+  }
+
+  public static Facts of(Jobs jobs) {
+    return Facts.of(new Exercise(List.of(), List.of(), Map.of(), 0, jobs));
+  }
 
   public static Facts owing(Collection<String> ingredients, long transfers) {
-    return Facts.of(new Exercise(union(ingredients, List.of()), List.of(), Map.of(), transfers));
+    return Facts.of(
+        new Exercise(union(ingredients, List.of()), List.of(), Map.of(), transfers, Jobs.NONE));
   }
 
   public static Facts worked(String ingredient) {
-    return Facts.of(new Exercise(List.of(), List.of(ingredient), Map.of(), 0));
+    return Facts.of(new Exercise(List.of(), List.of(ingredient), Map.of(), 0, Jobs.NONE));
   }
 
   public static Facts failed(String ingredient, String error) {
     return Facts.of(
-        new Exercise(List.of(), List.of(), Map.of(ingredient, Explanation.printable(error)), 0));
+        new Exercise(
+            List.of(), List.of(), Map.of(ingredient, Explanation.printable(error)), 0, Jobs.NONE));
   }
 
   /** The ingredients that have yet to work. */
@@ -68,6 +88,12 @@ public record Exercise(
   }
 
   @Override
+  public List<Reason> doubts(Setting setting, Facts facts) {
+    String text = "The host that repeats the ingredients' jobs was not there when the load ended.";
+    return jobs == Jobs.BEGUN ? List.of(new Reason(ReasonCode.LOAD_LOST, text)) : List.of();
+  }
+
+  @Override
   public Exercise merge(Exercise other) {
     List<String> done = union(worked, other.worked);
     Map<String, String> both = new TreeMap<>(errors);
@@ -75,7 +101,11 @@ public record Exercise(
         (name, error) -> both.merge(name, error, BinaryOperator.maxBy(Comparator.naturalOrder())));
     done.forEach(both::remove);
     return new Exercise(
-        union(ingredients, other.ingredients), done, both, Math.max(transfers, other.transfers));
+        union(ingredients, other.ingredients),
+        done,
+        both,
+        Math.max(transfers, other.transfers),
+        Collections.max(List.of(jobs, other.jobs)));
   }
 
   private static List<String> union(Collection<String> some, Collection<String> others) {
