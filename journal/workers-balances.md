@@ -46,3 +46,33 @@ A store that reads the past still has only five of each node's reads a second re
 ## Result
 
 All six seeds now fail as `wrong-read` (`MadeUpReadsSimulationTest`). `StaleBalancesSimulationTest` made only the former samples stale, and now makes the workers' own reads stale.
+
+## Every balance
+
+The sections above describe the first version. Each of its bounds was a way to pass with a wrong answer in hand, so they became waits.
+
+| problem | options | chosen |
+|---|---|---|
+| More than 2,048 balances a second | Send them to the leader by a call of their own, which would need a second route through a fleet's relays. Or raise them all, which lets the facts grow with the rate. | The facts carry at most 131,072. The others wait in the worker, and the load waits once a node has 262,144. |
+| A pass over history for each batch, which made a fleet's nodes take turns | | The sieve takes all ready batches in one pass. |
+| History is released while a balance waits | A suspicion as a ticket would bar a pass for good if its node died. | A worker's status names the oldest window that it needs. The leader keeps history for it, also for 30 s after the node falls silent. So a balance at rest is read twice, and no longer every second. |
+| The sieve stood still while one of two copies was down | | It only clears, so it may use history that has been read and not yet checked. |
+| Balances at rest when the load ends | Waiting for one more snapshot would lengthen every close. | They are looked for in the last verified snapshot. A true balance is in that snapshot or in the history beside it. |
+| No `tail` token | | A balance that history lacks bars a pass, and convicts nobody. |
+| A read that names its position | Sifting would keep four more seconds of versions at top speed. | Every row that no commit proves is read again there. |
+| No member has history | Bisecting between changes needs 20 reads for each change of a hot account if positions are timestamps, and misses a balance that came and went. | A fresh balance is looked for at distances that double, and then between them. |
+
+What is still left out is what the store can no longer be asked about. A killed worker loses what it has not passed on, and one that stands still for over 30 s, or across a change of leader, may find its history gone. Barring a pass then would make most sound runs with such a fault inconclusive. A stale read with no position, on a store with no history, may be of any age, so no search is complete.
+
+With no token, a first version made sound runs inconclusive: a quiet failover took back commits that workers had rightly read. A commit with no reply within 10 s of the read now counts as a crash there.
+
+The cost was measured on a quiet machine, in three alternating runs of 25 s each at `"max"`, with four plans side by side on their own cores. The figures are transfers a second.
+
+| store | cores | before | after | balances left out before | after |
+|---|---|---|---|---|---|
+| reference | 8 | 89,305, 122,880, 132,928 | 75,438, 107,129, 124,304 | not counted | 0 |
+| reference, at 60,000 asked | 4 | 34,456, 36,915, 36,934 | 36,149, 34,399, 39,534 | not counted | 0 |
+| PostgreSQL, conditional | 10 | 24,727, 27,985, 32,070 | 28,732, 27,664, 29,192 | 20,000 to 41,000 | 0 |
+| PostgreSQL, relative | 10 | 25,158, 24,602, 25,194 | 20,836, 20,520, 25,391 | over 430,000 | 0 |
+
+So the reference store's top speed is about an eighth lower, and that of relative writes about a sixth. Four of those cores were too few for the full load both before and after.

@@ -12,7 +12,7 @@ import java.util.TreeMap;
  *     showed, may have gone unread
  * @param longestUnreadCopy that copy; empty if nothing was read
  * @param unreadMillisByCopy the longest such time of each copy; empty in a run before 0.6.0
- * @param balancesLeftOut those that workers were given in reads with no position
+ * @param balancesLeftOut those that workers were given
  */
 public record ReadCounts(
     long checked,
@@ -21,22 +21,16 @@ public record ReadCounts(
     String longestUnreadCopy,
     Map<String, Long> unreadMillisByCopy,
     LeftOut balancesLeftOut) {
-  /**
-   * Balances that no commit proved, and that were not looked for in history.
-   *
-   * @param longestMillis the longest time for which all those of one node were left out; 0 if only
-   *     an even share was
-   */
-  public record LeftOut(long count, long longestMillis) {
-    public static final LeftOut NONE = new LeftOut(0, 0);
+  /** Balances that no commit proved, and that the store could no longer be asked about. */
+  public record LeftOut(long count) {
+    public static final LeftOut NONE = new LeftOut(0);
 
     public LeftOut plus(LeftOut other) {
-      return new LeftOut(count + other.count, Math.max(longestMillis, other.longestMillis));
+      return new LeftOut(count + other.count);
     }
 
     LeftOut max(LeftOut other) {
-      return new LeftOut(
-          Math.max(count, other.count), Math.max(longestMillis, other.longestMillis));
+      return new LeftOut(Math.max(count, other.count));
     }
   }
 

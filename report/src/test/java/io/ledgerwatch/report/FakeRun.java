@@ -122,7 +122,7 @@ public final class FakeRun {
             committed - unverified,
             ReadCounts.of("replica-1", 3 * committed, 0, 80)
                 .plus(ReadCounts.of("primary", 0, 0, 60))
-                .plus(ReadCounts.ofWorkers(0, new ReadCounts.LeftOut(12, 900))),
+                .plus(ReadCounts.ofWorkers(0, new ReadCounts.LeftOut(12))),
             findings,
             pauses,
             List.of("The store has no row history."),

@@ -5,6 +5,7 @@ import static io.ledgerwatch.audit.copy.Copies.hasOwnWrites;
 
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.CopyKind.History;
+import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Store;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,11 +33,11 @@ public final class BlindSpots {
             + " commits in each window just before and at their position."
             + " A wrong row that healed within one window can have been missed, so a bad commit is"
             + " not proven to be the first.");
-    if (Copies.names(store, kind -> !kind.downstream() && kind.history() != History.NONE)
-        .isEmpty()) {
+    if (!store.promises().contains(Promise.FRESH_READS)
+        && Copies.names(store, kind -> !kind.downstream() && kind.history() != History.NONE)
+            .isEmpty()) {
       notes.add(
-          "No member lists its changes, so a balance that workers were given could be checked only"
-              + " if the store said from which copy and position it came.");
+          "No member lists its changes and reads may be stale, so a balance that workers were given could be checked only if the store said from which copy and position it came.");
     }
     note.accept(
         kind -> kind.atomic() && kind.history() == History.SHARED,

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,15 +44,24 @@ public final class Survivors {
         .flatMap(Survivors::disks)
         .flatMap(dir -> files(dir).load().stream())
         .reduce(Saved::merge)
-        .map(all -> all.learn(suspicions(folders)));
+        .map(all -> all.learn(suspicions(folders, SuspicionFile::load)));
   }
 
-  /** The reads that the nodes of these folders have suspected, whether or not they told anyone. */
+  /**
+   * The reads that the nodes of a live run have suspected, whether or not they told anyone. A file
+   * that cannot be read just now is left to its node's next start, and to {@link #load} at the end.
+   */
   public static Facts suspicions(List<RunFolder> folders) {
+    return suspicions(folders, file -> file.read().orElse(Suspicions.NONE));
+  }
+
+  private static Facts suspicions(
+      List<RunFolder> folders, Function<SuspicionFile, Suspicions> read) {
     return folders.stream()
         .flatMap(Survivors::dataFolders)
         .filter(Files::isDirectory)
-        .map(dir -> new SuspicionFile(dir).load())
+        .map(SuspicionFile::new)
+        .map(read)
         .filter(saved -> !saved.equals(Suspicions.NONE))
         .reduce(Suspicions::merge)
         .map(Facts::of)

@@ -364,8 +364,8 @@ public final class Auditors {
   }
 
   /**
-   * The reads whose balance no change in some pieces of history met or left. A piece that cannot be
-   * read has no change.
+   * The reads whose balance is in none of some pieces, of history or of a snapshot. A piece that
+   * cannot be read has no balance.
    */
   public CompletableFuture<List<Row>> notIn(List<Piece> pieces, List<Row> reads) {
     Longs accounts = new Longs(reads.size());
@@ -439,17 +439,21 @@ public final class Auditors {
                         CaptureCalls.write(
                             CaptureCalls.write(CaptureCalls.encode(piece), range).flag(again),
                             versions))
-                    .thenApply(answer -> take(piece, answer.body(), changeBytes)))
+                    .thenApply(answer -> take(answer.body(), changeBytes)))
         .thenApply(Capture::join);
   }
 
   /** A search knows how many rows it asks for, but not how much history. */
-  private Capture take(Piece piece, In answer, AtomicLong changeBytes) {
-    if (!piece.snapshot() && changeBytes.addAndGet(answer.remaining()) > room.answerBytes()) {
+  private Capture take(In answer, AtomicLong changeBytes) {
+    int bytes = answer.remaining();
+    Capture capture = CaptureCalls.capture(answer);
+    // A search asks each piece of a window, and most have none of the versions that it wants.
+    boolean hasChanges = capture.changes().stream().anyMatch(page -> page.size() > 0);
+    if (hasChanges && changeBytes.addAndGet(bytes) > room.answerBytes()) {
       throw new StoreException(
           StoreException.Kind.UNAVAILABLE, "the leader has no room for so much history");
     }
-    return CaptureCalls.capture(answer);
+    return capture;
   }
 
   private static <T> CompletableFuture<List<T>> each(

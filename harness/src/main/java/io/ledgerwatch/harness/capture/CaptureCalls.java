@@ -51,8 +51,8 @@ public final class CaptureCalls {
   static final Method PARTS = new Method("audit.parts");
 
   /**
-   * A piece of history, accounts, and a balance for each; answered with the places of those that a
-   * change met or left.
+   * A piece, accounts, and a balance for each; answered with the places of those that a change met
+   * or left, or that a kept snapshot has.
    */
   static final Method HELD = new Method("audit.held");
 

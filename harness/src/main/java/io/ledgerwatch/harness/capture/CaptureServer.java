@@ -330,6 +330,10 @@ public final class CaptureServer {
 
   private CompletableFuture<Out> held(Piece piece, SoughtBalances sought) {
     KeyRange range = bank.keys();
+    if (piece.snapshot() && kept.rows(piece) == null) {
+      // The store is asked about the few accounts, which costs less than a scan.
+      return CompletableFuture.completedFuture(new Out().bytes(new byte[0]));
+    }
     return inHand
         .audit(
             hold -> captured(piece, range, hold).thenApplyAsync(sought::foundIn, tallying),

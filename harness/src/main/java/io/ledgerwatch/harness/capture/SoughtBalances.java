@@ -2,6 +2,7 @@ package io.ledgerwatch.harness.capture;
 
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Longs;
+import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.capture.Capture;
 import java.util.BitSet;
@@ -9,7 +10,10 @@ import java.util.HashMap;
 import java.util.Map;
 import org.agrona.collections.Long2ObjectHashMap;
 
-/** Distinct balances of some accounts, which are all looked for in one pass over history. */
+/**
+ * Distinct balances of some accounts, which are all looked for in one pass over history or a
+ * snapshot.
+ */
 final class SoughtBalances {
   /** For each account, the place in the question of each of its balances. */
   private final Long2ObjectHashMap<Map<Long, Integer>> places = new Long2ObjectHashMap<>();
@@ -28,10 +32,18 @@ final class SoughtBalances {
     return all;
   }
 
-  /** The places of those that some change met or left. */
-  BitSet foundIn(Capture history) {
+  /** The places of those that some row has, or some change met or left. */
+  BitSet foundIn(Capture capture) {
     BitSet found = new BitSet();
-    for (Changes page : history.changes()) {
+    for (Rows page : capture.rows()) {
+      for (int i = 0; i < page.size(); i++) {
+        Map<Long, Integer> its = places.get(page.keys().get(i));
+        if (its != null) {
+          mark(its, Decimal.read(page.values(), i), found);
+        }
+      }
+    }
+    for (Changes page : capture.changes()) {
       for (int i = 0; i < page.size(); i++) {
         Map<Long, Integer> its = places.get(page.keys().get(i));
         if (its != null) {

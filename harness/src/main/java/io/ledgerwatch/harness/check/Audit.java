@@ -325,6 +325,11 @@ public final class Audit {
     }
   }
 
+  /** Keeps the history after a window for the workers' reads, until it is called again. */
+  public void keepHistoryAfter(long window) {
+    doubts.keepHistoryAfter(window);
+  }
+
   /** The history before the progress that the store must keep for doubtful reads, if any. */
   public Optional<KeptPast> keptPast() {
     return doubts.keptPast();

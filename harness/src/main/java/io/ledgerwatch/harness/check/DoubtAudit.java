@@ -128,6 +128,11 @@ final class DoubtAudit {
   private final KeptPast inherited;
   private final BalanceSieve sieve;
 
+  /** The store was not asked to keep the history through this window. */
+  private long unpinnedThrough = -1;
+
+  private long neededAfter = Long.MAX_VALUE;
+
   DoubtAudit(Loop loop, Auditors auditors, Windows windows, FactKeeper keeper) {
     this.loop = loop;
     this.auditors = auditors;
@@ -135,16 +140,20 @@ final class DoubtAudit {
     this.keeper = keeper;
     first = windows.verified();
     inherited = keeper.facts().part(KeptPast.NONE);
-    sieve = new BalanceSieve(loop, auditors, keeper, this::history);
+    sieve = new BalanceSieve(loop, auditors, windows, keeper, this::history, this::keptAfter);
     marked(first);
   }
 
   void marked(Window window) {
     kept.put(window.ordinal(), window);
     long awaited = awaitedWindow();
-    while (kept.headMap(awaited).size() > KEPT_WINDOWS) {
+    while (kept.headMap(awaited).size() > KEPT_WINDOWS && kept.firstKey() < neededAfter) {
       kept.pollFirstEntry();
     }
+  }
+
+  void keepHistoryAfter(long window) {
+    neededAfter = window;
   }
 
   /**
@@ -176,6 +185,7 @@ final class DoubtAudit {
     Layout layout = auditors.layout();
     if (layout.copies().stream().allMatch(copy -> layout.kind(copy).oldReads())
         && !known().expectUnplacedReads()) {
+      unpinnedThrough = windows.verified().ordinal();
       return Optional.empty();
     }
     Window verified = windows.verified();
@@ -184,7 +194,12 @@ final class DoubtAudit {
       List<Piece> past = history(copy, 0, verified.ordinal());
       positions.put(copy, past.isEmpty() ? verified.own(copy) : past.get(0).after());
     }
-    return Optional.of(new KeptPast(inherits() ? inherited.window() : kept.firstKey(), positions));
+    return Optional.of(new KeptPast(keptAfter(), positions));
+  }
+
+  /** The window after which history is kept. */
+  private long keptAfter() {
+    return inherits() ? inherited.window() : kept.firstKey();
   }
 
   private boolean inherits() {
@@ -385,7 +400,9 @@ final class DoubtAudit {
   }
 
   /** A copy's history between two windows, or as much of its end as is known in one piece. */
-  private List<Piece> history(String copy, long after, long through) {
+  private List<Piece> history(String copy, long wantedAfter, long through) {
+    long unpinned = known().expectUnplacedReads() ? Math.min(unpinnedThrough, through) : -1;
+    long after = Math.max(wantedAfter, unpinned);
     List<Piece> pieces = new ArrayList<>();
     long start = inherited.positions().getOrDefault(copy, Long.MAX_VALUE);
     if (inherits() && after < first.ordinal() && start < first.own(copy)) {

@@ -75,6 +75,9 @@ public final class LimitAudit {
   /** The last snapshot through which the limits have held, or could not be checked. */
   private Window held;
 
+  /** The last operation on each hold up to there, so that a breach can name both placings. */
+  private final Map<Long, Transfer> lastOperations = new HashMap<>();
+
   /** Since when a breach has waited to be filed or dropped. */
   private @Nullable Long undecidedSince;
 
@@ -163,12 +166,23 @@ public final class LimitAudit {
     }
     if (stretch.reached == end) {
       held = end;
+      stretch.operations.forEach(this::remember);
       undecidedSince = keeper.facts().filings().isEmpty() ? null : undecidedSince;
     } else if (end.ordinal() <= checked) {
       keeper.owe("limits", unread(stretch.reached));
       held = end;
+      lastOperations.clear();
     }
     return held == end;
+  }
+
+  /** One with another member's position could not stand beside those of a later breach. */
+  private void remember(Shown one) {
+    if (layout.hasMembersPositions(one.member)) {
+      lastOperations.put(holds.of(one.operation), one.operation);
+    } else {
+      lastOperations.remove(holds.of(one.operation));
+    }
   }
 
   /**
@@ -343,10 +357,19 @@ public final class LimitAudit {
         windows.after(last.through.ordinal() - 1).stream()
             .filter(window -> window.ordinal() <= end.ordinal())
             .flatMap(window -> layout.copies().stream().filter(window.readOn()::contains));
+    long first = breach.operations().get(0).version();
+    List<Transfer> placings =
+        breach.existing().stream()
+            .flatMap(hold -> Stream.ofNullable(lastOperations.get(hold)))
+            .filter(one -> one.move(holds.of(one)) > 0 && one.version() < first)
+            .limit(1)
+            .toList();
     return new LimitExhibit(
         Stream.concat(Stream.of(last.member), others).distinct().toList(),
-        breach.existing(),
-        breach.operations(),
+        breach.existing().stream()
+            .filter(hold -> placings.stream().noneMatch(one -> holds.of(one) == hold))
+            .toList(),
+        Stream.concat(placings.stream(), breach.operations().stream()).toList(),
         layout.hasMembersPositions(last.member),
         windows.position(last.after),
         windows.upperBound(last.through));

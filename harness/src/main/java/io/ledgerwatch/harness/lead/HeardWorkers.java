@@ -21,6 +21,9 @@ import java.util.stream.Stream;
 public final class HeardWorkers {
   private static final long SILENCE_NANOS = Duration.ofMillis(1500).toNanos();
 
+  /** History is kept for a silent node's reads for this long, in case it only stands still. */
+  private static final long HELD_NANOS = Duration.ofSeconds(30).toNanos();
+
   private record Heard(Load.Status status, long at) {}
 
   private final Loop loop;
@@ -94,6 +97,15 @@ public final class HeardWorkers {
 
   public boolean awaitAudit() {
     return recent().anyMatch(Load.Status::awaitsAudit);
+  }
+
+  /** The window after which some node's reads need history; beyond every window if none do. */
+  long historyNeededAfter() {
+    return heardWithin(HELD_NANOS)
+        .mapToLong(Load.Status::historyNeededAfter)
+        .filter(window -> window > 0)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** What their own reads left open. */

@@ -10,11 +10,13 @@ import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's hold on the store's history. */
@@ -35,6 +37,12 @@ public final class Pin {
 
   /** Progress that this leader has seen, from that at which the store was last pinned. */
   private final NavigableMap<Long, Progress> seen = new TreeMap<>();
+
+  /**
+   * For each of those, the kept past that the facts had before it. A successor may know no later
+   * one.
+   */
+  private final Map<Long, KeptPast> keptBefore = new HashMap<>();
 
   private @Nullable Progress saved;
   private double used;
@@ -89,11 +97,13 @@ public final class Pin {
    */
   void renew(Progress latest, long savedTwice, long summedFrom, Optional<KeptPast> doubted) {
     seen.put(latest.window(), latest);
+    keptBefore.putIfAbsent(latest.window(), keeper.facts().part(KeptPast.NONE));
     Map.Entry<Long, Progress> safe = seen.floorEntry(savedTwice);
     if (safe != null) {
       saved = safe.getValue();
       Long kept = seen.floorKey(used > ROOMY ? savedTwice : Math.min(savedTwice, summedFrom));
       seen.headMap(Objects.requireNonNullElse(kept, seen.firstKey())).clear();
+      keptBefore.keySet().retainAll(seen.keySet());
     }
     if (renewing || saved == null) {
       return;
@@ -104,11 +114,11 @@ public final class Pin {
         past -> {
           KeptPast kept = used > ROOMY ? new KeptPast(oldest.window(), positions) : past;
           keeper.learn(Facts.of(kept));
-          keeper
-              .facts()
-              .part(KeptPast.NONE)
-              .positions()
-              .forEach((copy, at) -> positions.merge(copy, at, Math::min));
+          KeptPast spread = used > ROOMY ? kept : keptBefore.getOrDefault(oldest.window(), kept);
+          Stream.of(keeper.facts().part(KeptPast.NONE), spread)
+              .forEach(
+                  one ->
+                      one.positions().forEach((copy, at) -> positions.merge(copy, at, Math::min)));
         });
     if (pins.isEmpty()) {
       return;

@@ -2,8 +2,9 @@ package io.ledgerwatch.harness.reads;
 
 /**
  * Cuts a copy's backlog into stretches that one list can hold. While more load is to come, a reader
- * skips a backlog and the run makes up its time. After that, the backlog itself must be read back.
- * Positions may be counters or timestamps, so the width of a stretch is found by trial.
+ * leaves a backlog to its {@link SideReads} and the run makes up its time. After that, the reader's
+ * own steps must read it back. Positions may be counters or timestamps, so the width of a stretch
+ * is found by trial.
  */
 final class Backlog {
   private static final long NONE = Long.MAX_VALUE;
@@ -23,6 +24,6 @@ final class Backlog {
 
   /** Takes a whole list, with this share of the changes that one can hold. */
   void listed(double share, boolean reachedTheNewest) {
-    width = reachedTheNewest ? NONE : share < 0.4 ? 2 * width : width;
+    width = reachedTheNewest ? NONE : share < 0.4 && width <= NONE / 2 ? 2 * width : width;
   }
 }

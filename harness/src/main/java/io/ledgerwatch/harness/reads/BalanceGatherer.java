@@ -1,207 +1,190 @@
 package io.ledgerwatch.harness.reads;
 
-import io.ledgerwatch.api.Commits;
-import io.ledgerwatch.api.LatestRows;
-import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.api.Store;
-import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.ReadCounts.LeftOut;
 import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
-import org.agrona.collections.Long2LongHashMap;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
- * Has the balances judged that workers are given, where a read cannot be repeated at its position.
- * A conditional transfer that commits proves its own, since the audit checks its legs. The others
- * are gathered for a second, and read on a member. Those that differ become {@link GivenBalances}.
- * The member's word proves the rest only once a later snapshot is verified, as it may be as wrong.
- * So they are read again with each batch until then. It counts and times whatever it has to leave
- * out.
+ * Has every balance judged that a node is given in a read with no position. The balances are
+ * gathered for a second, and read on a member. Those that differ there become {@link
+ * GivenBalances}. The member may be as wrong as the read, so the others are read there once more
+ * after a later snapshot has been verified.
+ *
+ * <p>Nothing is dropped for want of time or room. Balances wait here while the audit is behind, the
+ * audit keeps the history that they need, and the load waits if they become too many.
  */
 final class BalanceGatherer {
-  /** Of all worker nodes together. They travel in the facts, which every node saves. */
-  private static final int MOST_IN_A_SECOND = 2048;
+  private static final int MOST_IN_A_BATCH = 16_384;
+  private static final int MOST_WAITING = 1 << 18;
 
-  /** Each batch costs a pass over recent history, so further nodes take turns. */
-  private static final int MOST_NODES_AT_ONCE = 8;
-
-  private static final int MOST_OPEN = 8;
-
-  /** The balances that wait for a snapshot may be as many as so many full batches have. */
-  private static final int BATCHES_AT_REST = 2;
+  /** Beyond these, the audit looks for them in its last verified snapshot. */
+  private static final int MOST_AT_REST = 1 << 16;
 
   private static final long BATCH_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(50);
 
-  /** A transfer that is answered later than this after its read would make its batch too old. */
-  private static final long LONGEST_ROUND_NANOS = TimeUnit.SECONDS.toNanos(3);
-
   private record Given(long account, long balance) {}
+
+  /** What becomes of the balances that the member has too. */
+  private enum IfHeld {
+    REST,
+    ARE_PROVEN,
+    GO_TO_THE_AUDIT
+  }
 
   private static final class Batch {
     final Set<Given> balances = new LinkedHashSet<>();
 
-    /** For those that a member has given before, the window whose snapshot follows their read. */
-    final Map<Given, Long> provenBy = new HashMap<>();
+    /** The members that may have given them. */
+    final Set<String> sources = new HashSet<>();
 
+    final IfHeld ifHeld;
     WorkerReads.Sent first;
-    long lastAt;
 
-    Batch(WorkerReads.Sent first) {
+    /** Of a batch at rest, the window whose snapshot follows its reads. */
+    long provenBy;
+
+    Batch(WorkerReads.Sent first, IfHeld ifHeld) {
       this.first = first;
+      this.ifHeld = ifHeld;
     }
   }
 
   private final Loop loop;
-  private final Store store;
   private final SuspicionBook book;
   private final UnplacedReads unplaced;
+  private final RaisedBalances raised;
   private final Bank bank;
-  private final boolean commitsProve;
   private final boolean fresh;
-  private final int perSecond;
-  private final int turns;
-  private @Nullable Batch gathering;
-  private double room;
-  private long roomAt;
-  private int reads;
-  private int batches;
-  private int asking;
+  private final int mostInABatch;
+  private final Deque<Batch> gathered = new ArrayDeque<>();
+  private final Deque<Batch> resting = new ArrayDeque<>();
+  private final Deque<Batch> rested = new ArrayDeque<>();
+  private final List<Batch> asking = new ArrayList<>();
   private long askedAt;
   private boolean ended;
-  private LeftOut leftOut = LeftOut.NONE;
-  private @Nullable Long leftOutSince;
 
-  BalanceGatherer(RunSpec spec, String node, UnplacedReads unplaced) {
+  /** {@code fresh} says whether the reads are promised to show all that was acknowledged. */
+  BalanceGatherer(RunSpec spec, UnplacedReads unplaced, boolean fresh) {
     loop = unplaced.loop();
-    store = unplaced.store();
     book = unplaced.book();
     this.unplaced = unplaced;
+    this.fresh = fresh;
     bank = spec.bank();
-    commitsProve = !spec.writesDifferences();
-    fresh = store.promises().contains(Promise.FRESH_READS);
-    turns = (spec.workerNodes().size() - 1) / MOST_NODES_AT_ONCE + 1;
-    perSecond = MOST_IN_A_SECOND * turns / spec.workerNodes().size();
-    batches = spec.workerNodes().indexOf(node);
-    room = perSecond;
-    roomAt = loop.nanoTime();
+    raised = new RaisedBalances(loop, book, spec.workerNodes().size());
+    mostInABatch = Math.min(MOST_IN_A_BATCH, raised.share() / 2);
   }
 
-  /** Takes a read, and what became of the transfers that were built on it. */
-  void take(
-      WorkerReads.Sent sent, long[] keys, LatestRows read, Transactions built, Commits answers) {
-    List<Given> open = unproven(keys, read, proven(built, answers));
-    long now = loop.nanoTime();
-    if (open.isEmpty()) {
-      return;
+  /**
+   * Takes a balance from a read. An impossible one has a suspicion of its own, and a stale read may
+   * be of the opening.
+   */
+  void take(WorkerReads.Sent sent, List<String> sources, long account, long balance) {
+    if (bank.isWithinLimits(balance) && (fresh || balance != bank.openingBalance(account))) {
+      add(gathered, IfHeld.REST, sent, sources, new Given(account, balance));
     }
-    if (now - sent.at() > LONGEST_ROUND_NANOS || !unplaced.canBeJudged(sent.before())) {
-      leaveOut(open.size(), sent.at(), now);
-      return;
-    }
-    Batch batch = batchFor(sent);
-    room = Math.min(perSecond, room + (now - roomAt) * 1e-9 * perSecond);
-    roomAt = now;
-    int start = Math.floorMod(reads++, open.size());
-    int taken = 0;
-    for (; taken < open.size() && room >= 1; taken++) {
-      room -= batch.balances.add(open.get((start + taken) % open.size())) ? 1 : 0;
-    }
-    leftOut = leftOut.plus(new LeftOut(open.size() - taken, 0));
   }
 
   /** Passes on what it has, once that is due or no more will come. */
   void tick(boolean stopped) {
     ended = stopped;
-    Batch batch = gathering;
-    if (batch == null || (!stopped && loop.nanoTime() - batch.first.at() < BATCH_NANOS)) {
-      return;
+    while (!resting.isEmpty()) {
+      boolean proves = resting.element().provenBy <= book.latest().window();
+      if (!proves && !stopped && size(resting) <= MOST_AT_REST) {
+        break;
+      }
+      Batch batch = resting.remove();
+      IfHeld ifHeld = proves ? IfHeld.ARE_PROVEN : IfHeld.GO_TO_THE_AUDIT;
+      batch.balances.forEach(one -> add(rested, ifHeld, batch.first, batch.sources, one));
     }
-    gathering = null;
-    long open =
-        book.all().open().stream().filter(one -> one.stage() instanceof GivenBalances).count();
-    if (batches++ % turns != 0 || open + asking >= MOST_OPEN || hasTooManyInDoubt()) {
-      leaveOut(batch);
-      return;
-    }
-    unplaced.announce();
-    asking++;
-    askedAt = loop.nanoTime();
-    ask(batch, 0);
+    raised.review();
+    askWhatIsDue(rested);
+    askWhatIsDue(gathered);
   }
 
   /** Whether it may yet raise a suspicion, which nobody would judge after the close. */
   boolean isBusy() {
-    return gathering != null || (asking > 0 && !unplaced.isTooOld(askedAt));
+    return Stream.of(gathered, resting, rested).anyMatch(some -> !some.isEmpty())
+        || (!asking.isEmpty() && !unplaced.isTooOld(askedAt));
   }
 
-  LeftOut leftOut() {
-    return leftOut;
+  /** Takes a commit that was sent at this time, and got no reply. */
+  void unanswered(long sentAt) {
+    raised.unanswered(sentAt);
   }
 
-  private boolean hasTooManyInDoubt() {
-    return book.all().open().stream()
-            .filter(one -> one.stage() instanceof ReadDoubt && one.copy() == null)
-            .count()
-        >= MOST_OPEN;
+  /** How many balances were read before what may have been a crash, of which no token tells. */
+  long excused() {
+    return raised.excused();
   }
 
-  private Long2LongHashMap proven(Transactions built, Commits answers) {
-    Long2LongHashMap proven = new Long2LongHashMap(Decimal.MALFORMED);
-    for (int t = 0; commitsProve && t < built.size(); t++) {
-      if (answers.status(t).isCommitted()) {
-        for (int write = built.firstWrite(t); write < built.endWrite(t); write++) {
-          long key = built.keys().get(write);
-          long met = bank.has(key) ? Decimal.read(built.expected(), write) : Decimal.MALFORMED;
-          if (met != Decimal.MALFORMED && !built.isRead(write) && !proven.containsKey(key)) {
-            proven.put(key, met);
-          }
-        }
-      }
+  /** Whether the load must wait, because so many balances do. */
+  boolean isBehind() {
+    return size(gathered) + size(rested) > MOST_WAITING;
+  }
+
+  /** The windows after which the audit must keep history, for what has yet to be judged. */
+  LongStream historyNeeded() {
+    return LongStream.concat(
+        Stream.of(gathered, resting, rested, asking)
+            .flatMap(Collection::stream)
+            .mapToLong(batch -> batch.first.before().window()),
+        raised.historyNeeded());
+  }
+
+  private void add(
+      Deque<Batch> batches,
+      IfHeld ifHeld,
+      WorkerReads.Sent sent,
+      Collection<String> sources,
+      Given one) {
+    Batch last = batches.peekLast();
+    if (last == null || last.ifHeld != ifHeld || last.balances.size() >= mostInABatch) {
+      unplaced.announce();
+      last = new Batch(sent, ifHeld);
+      batches.add(last);
     }
-    return proven;
+    last.first = sent.at() - last.first.at() < 0 ? sent : last.first;
+    last.sources.addAll(sources);
+    last.balances.add(one);
   }
 
-  /** An impossible balance has a suspicion of its own, and a stale read may be of the opening. */
-  private List<Given> unproven(long[] keys, LatestRows read, Long2LongHashMap proven) {
-    List<Given> open = new ArrayList<>();
-    for (int row = 0; row < keys.length; row++) {
-      if (bank.has(keys[row])) {
-        long balance = Decimal.read(read.values(), row);
-        if (bank.isWithinLimits(balance)
-            && balance != proven.get(keys[row])
-            && (fresh || balance != bank.openingBalance(keys[row]))) {
-          open.add(new Given(keys[row], balance));
-        }
-      }
+  private static int size(Collection<Batch> batches) {
+    return batches.stream().mapToInt(batch -> batch.balances.size()).sum();
+  }
+
+  private void askWhatIsDue(Deque<Batch> batches) {
+    while (!batches.isEmpty() && (ended || isDue(batches))) {
+      Batch batch = batches.remove();
+      asking.add(batch);
+      askedAt = loop.nanoTime();
+      ask(batch, 0);
     }
-    return open;
   }
 
-  private Batch batchFor(WorkerReads.Sent sent) {
-    Batch batch = gathering == null ? new Batch(sent) : gathering;
-    batch.first = sent.at() - batch.first.at() < 0 ? sent : batch.first;
-    batch.lastAt = loop.nanoTime();
-    gathering = batch;
-    return batch;
+  private boolean isDue(Deque<Batch> batches) {
+    Batch next = batches.element();
+    return (batches.size() > 1 || loop.nanoTime() - next.first.at() >= BATCH_NANOS)
+        && raised.hasRoomFor(asking.size() + 1, size(asking) + next.balances.size());
   }
 
   /** Members are asked in turn, until one answers that is not behind or being filled again. */
@@ -211,73 +194,56 @@ final class BalanceGatherer {
                 batch.balances.stream().mapToLong(Given::account).sorted().distinct(),
                 LongStream.of(Heartbeat.KEY))
             .toArray();
-    List<String> members = unplaced.members();
+    String member = unplaced.members().get(tries % unplaced.members().size());
     WorkerReads.Sent look = new WorkerReads.Sent(book.latest(), loop.nanoTime());
-    CompletableFuture<Rows> held =
-        new CopyCalls(store, members.get(tries % members.size())).readNow(keys);
+    CompletableFuture<Rows> held = new CopyCalls(unplaced.store(), member).readNow(keys);
     loop.when(
-        held.thenCompose(rows -> store.readLatest(new long[] {Heartbeat.KEY})),
+        held.thenCompose(rows -> unplaced.store().readLatest(new long[] {Heartbeat.KEY})),
         (marker, failure) -> {
-          if (unplaced.isTooOld(batch.first.at())) {
-            asking--;
-            leaveOut(batch);
-          } else if (failure != null
+          if (failure != null
               || marker.size() != 1
               || heartbeatOf(held.join()).floor() < look.before().verified()) {
             loop.schedule(BETWEEN_TRIES, () -> ask(batch, tries + 1));
           } else {
-            asking--;
-            leftOutSince = null;
-            judge(batch, look, keys, held.join(), Heartbeat.read(marker.values(), 0));
+            asking.remove(batch);
+            // The member's answer counts as a new read, so that no older history is needed.
+            Batch same = new Batch(look, IfHeld.REST);
+            same.sources.add(member);
+            judge(batch, same, keys, held.join(), Heartbeat.read(marker.values(), 0));
           }
         });
   }
 
-  private void judge(Batch batch, WorkerReads.Sent look, long[] keys, Rows held, Heartbeat latest) {
+  /** {@code same} is given the balances that are to rest. */
+  private void judge(Batch batch, Batch same, long[] keys, Rows held, Heartbeat latest) {
     Heartbeat shown = heartbeatOf(held);
     Heartbeat until = shown.ordinal() > latest.ordinal() ? shown : latest;
+    IfHeld ifHeld = ended && batch.ifHeld == IfHeld.REST ? IfHeld.GO_TO_THE_AUDIT : batch.ifHeld;
+    same.provenBy = until.ordinal() + BalanceChanges.HEARTBEATS_AHEAD;
     List<Row> others = new ArrayList<>();
     for (Given one : batch.balances) {
       long now = Decimal.read(held.values(), Arrays.binarySearch(keys, one.account));
-      long window =
-          batch.provenBy.getOrDefault(one, until.ordinal() + BalanceChanges.HEARTBEATS_AHEAD);
-      if (now != one.balance) {
+      if (now != one.balance || ifHeld == IfHeld.GO_TO_THE_AUDIT) {
         others.add(
             new Row(WrongReads.How.NOT_IN_HISTORY, one.account, 0, "" + one.balance, "" + now));
-      } else if (look.before().window() < window) {
-        lookAgain(one, look, window);
+      } else if (ifHeld == IfHeld.REST) {
+        same.balances.add(one);
       }
     }
+    if (!same.balances.isEmpty()) {
+      resting.add(same);
+    }
     if (!others.isEmpty()) {
-      SuspicionBook.Moment before = unplaced.ofTheMembers(batch.first.before());
-      book.raise(null, new GivenBalances(GivenBalances.pack(others), before, until, fresh));
+      SuspicionBook.Moment before = UnplacedReads.of(batch.sources, batch.first.before());
+      boolean late = unplaced.isTooOld(batch.first.at());
+      raised.raise(
+          new GivenBalances(GivenBalances.pack(others), before, until, fresh, late),
+          others.size(),
+          batch.first.at());
     }
-  }
-
-  /** The member's answer counts as a new read, so that no older history is ever needed. */
-  private void lookAgain(Given one, WorkerReads.Sent look, long window) {
-    if (ended
-        || !unplaced.canBeJudged(look.before())
-        || (gathering != null && gathering.provenBy.size() >= BATCHES_AT_REST * perSecond)) {
-      leftOut = leftOut.plus(new LeftOut(1, 0));
-      return;
-    }
-    Batch next = batchFor(look);
-    next.balances.add(one);
-    next.provenBy.merge(one, window, Math::max);
   }
 
   private static Heartbeat heartbeatOf(Rows held) {
     return Heartbeat.read(held.values(), held.size() - 1);
-  }
-
-  private void leaveOut(Batch batch) {
-    leaveOut(batch.balances.size(), batch.first.at(), batch.lastAt);
-  }
-
-  private void leaveOut(int balances, long from, long to) {
-    long since = leftOutSince == null || from - leftOutSince < 0 ? from : leftOutSince;
-    leftOutSince = since;
-    leftOut = leftOut.plus(new LeftOut(balances, TimeUnit.NANOSECONDS.toMillis(to - since) + 1));
   }
 }

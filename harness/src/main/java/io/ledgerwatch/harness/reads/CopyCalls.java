@@ -6,6 +6,7 @@ import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Rows;
+import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Values;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The calls that all readers make, to some partitions of one copy. */
 record CopyCalls(Store store, String copy, List<KeyRange> partitions) {
@@ -61,15 +63,30 @@ record CopyCalls(Store store, String copy, List<KeyRange> partitions) {
 
   /** The rows as they are now, at position 0 if the copy cannot read at a position. */
   CompletableFuture<Rows> readNow(long[] keys) {
+    return readNow(() -> CompletableFuture.completedFuture(keys));
+  }
+
+  /** The same, for keys that are chosen once the copy has fixed what it will show. */
+  CompletableFuture<Rows> readNow(Supplier<CompletableFuture<long[]>> chosen) {
     if (readsThePast()) {
-      return newest().thenCompose(position -> read(position, keys));
+      return newest()
+          .thenCompose(position -> chosen.get().thenCompose(keys -> read(position, keys)));
     }
     return store
         .snapshots()
         .orElseThrow()
         .open(copy)
         .thenCompose(
-            snapshot -> snapshot.read(keys).whenComplete((rows, failure) -> snapshot.close()))
+            snapshot ->
+                chosen
+                    .get()
+                    .thenCompose(keys -> read(snapshot, keys))
+                    .whenComplete((rows, failure) -> snapshot.close()));
+  }
+
+  private CompletableFuture<Rows> read(Snapshots.Snapshot snapshot, long[] keys) {
+    return snapshot
+        .read(keys)
         .thenApply(
             rows -> require(rows.size() == keys.length, new Rows(0, rows.keys(), rows.values())));
   }

@@ -5,16 +5,18 @@ import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Holds a store that promises fresh reads to its word: a read that is sent after an acknowledgement
@@ -25,6 +27,9 @@ final class FreshReads {
   private static final int TRANSFERS = 4;
   private static final long MIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
+  /** An account that one node writes twice in this time often comes back to a balance. */
+  private static final long HOT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /**
    * One write of an acknowledged transfer.
    *
@@ -33,27 +38,37 @@ final class FreshReads {
    */
   private record Write(int index, long key, long slot, long reached, long position) {}
 
+  /** Judges some rows of a read. */
+  interface RowJudge {
+    void judge(WorkerReads.Sent sent, long[] keys, LatestRows read, int[] rows);
+  }
+
   private final Loop loop;
   private final Store store;
   private final IntFunction<Suspects> suspects;
   private final LackedLegs legs;
-  private final BiConsumer<long[], LatestRows> receipts;
+  private final RowJudge others;
   private final boolean promised;
+  private final Bank bank;
+  private final OwnWrites own;
   private long readAt;
 
-  /** {@code receipts} judges the slots among some rows. */
+  /** {@code others} is given the rows that do not have what their transfer wrote. */
   FreshReads(
+      Bank bank,
       Loop loop,
       Store store,
       IntFunction<Suspects> suspects,
       LackedLegs legs,
-      BiConsumer<long[], LatestRows> receipts) {
+      RowJudge others) {
     this.legs = legs;
-    this.receipts = receipts;
+    this.others = others;
     this.loop = loop;
     this.store = store;
     this.suspects = suspects;
     promised = store.promises().contains(Promise.FRESH_READS);
+    this.bank = bank;
+    own = new OwnWrites(promised ? bank.size() : 0);
     readAt = loop.nanoTime() - MIN_GAP_NANOS;
   }
 
@@ -62,7 +77,11 @@ final class FreshReads {
    * again only after a whole turn of their rings.
    */
   void answered(Transactions batch, Commits answers) {
-    if (!promised || loop.nanoTime() - readAt < MIN_GAP_NANOS) {
+    if (!promised) {
+      return;
+    }
+    remember(batch, answers);
+    if (loop.nanoTime() - readAt < MIN_GAP_NANOS) {
       return;
     }
     List<Write> writes = lastWrites(batch, answers);
@@ -77,7 +96,12 @@ final class FreshReads {
         store.readLatest(keys),
         (read, failure) -> {
           if (failure == null && read.size() == keys.length) {
-            receipts.accept(keys, read);
+            int[] rows =
+                IntStream.range(0, keys.length)
+                    .filter(
+                        row -> !read.values().same(row, batch.values(), writes.get(row).index()))
+                    .toArray();
+            others.judge(new WorkerReads.Sent(before, sentAt), keys, read, rows);
             judge(batch, writes, read, before, sentAt);
           }
         });
@@ -95,8 +119,10 @@ final class FreshReads {
         suspect(write, read, row);
         return;
       }
-      boolean placed = write.position() > 0 && WorkerReads.position(read, row) > 0;
-      if (!placed && read.values().same(row, batch.expected(), write.index())) {
+      if (!isPlaced(write, read, row) && !store.promises().contains(Promise.POSITION_IN_REPLY)) {
+        legs.expect();
+      }
+      if (!isPlaced(write, read, row) && read.values().same(row, batch.expected(), write.index())) {
         Row old =
             new Row(
                 How.RECEIPT,
@@ -106,9 +132,67 @@ final class FreshReads {
                 Text.of(batch.values(), write.index()));
         legs.follow(
             new LackedLegs.Lack(
-                before, sentAt, old, new ReadDoubt.Slot(write.slot(), write.reached())));
+                before,
+                legs.sources(read, row),
+                sentAt,
+                old,
+                new ReadDoubt.Slot(write.slot(), write.reached())));
       }
     }
+  }
+
+  private void remember(Transactions batch, Commits answers) {
+    long now = loop.nanoTime();
+    for (int t = 0; t < batch.size() && batch.payments().isEmpty(); t++) {
+      if (answers.status(t).isCommitted()) {
+        int last = batch.endWrite(t) - 1;
+        ReadDoubt.Slot receipt =
+            new ReadDoubt.Slot(
+                batch.keys().get(last), Receipt.reached(Receipt.read(batch.values(), last)));
+        long position = answers.status(t) == Commits.Status.COMMITTED ? answers.version(t) : 0;
+        for (int i = batch.firstWrite(t); i < last; i++) {
+          if (!batch.isRead(i) && bank.has(batch.keys().get(i))) {
+            long before = Decimal.read(batch.expected(), i);
+            long after = Decimal.read(batch.values(), i);
+            own.add(new StaleLegs.Leg(batch.keys().get(i), before, after, receipt), position, now);
+          }
+        }
+      }
+    }
+  }
+
+  /** Holds rows of a worker's read against the writes that were acknowledged before it was sent. */
+  void builtOn(WorkerReads.Sent sent, long[] keys, LatestRows read, int[] rows) {
+    for (int row : rows) {
+      OwnWrites.Write last = promised && bank.has(keys[row]) ? own.of(keys[row]) : null;
+      if (last != null
+          && last.acknowledgedAt() - sent.at() < 0
+          && last.leg().before() == Decimal.read(read.values(), row)) {
+        judgeOldBalance(sent, last, read, row);
+      }
+    }
+  }
+
+  private void judgeOldBalance(
+      WorkerReads.Sent sent, OwnWrites.Write last, LatestRows read, int row) {
+    StaleLegs.Leg leg = last.leg();
+    Write write =
+        new Write(
+            row, leg.account(), leg.receipt().key(), leg.receipt().reached(), last.position());
+    Long earlierAt = last.earlierAt();
+    if (isEarlier(write, read, row)) {
+      suspect(write, read, row);
+    } else if (!isPlaced(write, read, row)
+        && (earlierAt == null || last.acknowledgedAt() - earlierAt > HOT_NANOS)) {
+      Row old = new Row(How.RECEIPT, leg.account(), 0, "" + leg.before(), "" + leg.after());
+      legs.follow(
+          new LackedLegs.Lack(
+              sent.before(), legs.sources(read, row), sent.at(), old, leg.receipt()));
+    }
+  }
+
+  private static boolean isPlaced(Write write, LatestRows read, int row) {
+    return write.position() > 0 && WorkerReads.position(read, row) > 0;
   }
 
   /** Takes a read of a slot that had {@link Receipt#reached} further before the read was sent. */

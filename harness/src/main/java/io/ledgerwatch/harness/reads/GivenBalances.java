@@ -8,17 +8,19 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * Balances that a node's workers were given, where a member then had another. Later transfers
- * explain nearly all of them, so the audit first looks for them in history all at once.
+ * Balances that a node's workers were given, and that no member has proven. Later transfers explain
+ * nearly all of them, so the audit first looks for them in history all at once.
  *
  * @param packed for each, the account, the balance given and the member's. It is one text, because
  *     facts are compared and sent many times a second
- * @param before a moment before the reads, with the members' tokens alone
+ * @param before a moment before the reads, with the tokens of the members that may have given them
  * @param until a heartbeat that the store showed after them
- * @param fresh whether the store promises fresh reads
+ * @param fresh whether the reads were promised to be fresh
+ * @param late whether the node held them for so long that their history may have been released, as
+ *     when it stood still
  */
 public record GivenBalances(
-    String packed, SuspicionBook.Moment before, Heartbeat until, boolean fresh)
+    String packed, SuspicionBook.Moment before, Heartbeat until, boolean fresh, boolean late)
     implements Suspicion.OfARead {
 
   static String pack(List<Row> rows) {
@@ -48,14 +50,21 @@ public record GivenBalances(
 
   /**
    * The next stage, for those that no history had. A store that promises no fresh reads may have
-   * had them before its history begins, so they then only bar a pass.
+   * had them before its history begins, so they then only bar a pass. So they do if some member has
+   * no token that would tell of a failover.
    */
   public Question about(List<Row> left) {
     Heartbeat since = new Heartbeat(0, 0, before.verified());
     ReadDoubt doubt = new ReadDoubt(new WrongReads(null, 1, 0, left), since, until, null, true);
+    boolean provable = fresh && !lacksAToken();
     Question.NextHeartbeat next =
-        new Question.NextHeartbeat(fresh ? doubt : doubt.withoutProof(), through());
-    return new Question.UnlessAnyWentBack(before.tails(), through(), new Question.UnlessHeld(next));
+        new Question.NextHeartbeat(provable ? doubt : doubt.withoutProof(), through());
+    return new Question.UnlessAnyWentBack(
+        before.knownTails(), through(), new Question.UnlessHeld(next));
+  }
+
+  boolean lacksAToken() {
+    return before.tails().containsValue("");
   }
 
   private static Row unpack(String one) {

@@ -58,6 +58,7 @@ final class HistoryReader implements Reader {
 
   private final Lists lists;
   private final ListTallies tallies;
+  private final SideReads side;
   private final ShownReceipts receipts;
   private final List<PartitionReader> partitions = new ArrayList<>();
   private final Deque<Step> lastSteps = new ArrayDeque<>();
@@ -113,6 +114,7 @@ final class HistoryReader implements Reader {
     lists = new Lists(copy, loop, suspects);
     tallies = new ListTallies(spec, area, copy, loop, listener::listed, position);
     readBacks = new ReadBacks(sweeps);
+    side = new SideReads(copy, loop, suspects, this::rangesOfALook);
     owedList = new OwedList(loop::nanoTime);
     plainReader = () -> new PlainReader(spec.bank(), area, copy, loop, suspects, sweeps, listener);
     receipts = new ShownReceipts(listener::takenBack);
@@ -167,11 +169,19 @@ final class HistoryReader implements Reader {
     standInForALateList();
     if (position > 0) {
       partitions.forEach(partition -> partition.tick(position));
+      side.tick(position);
     }
     overdue = stepping;
     if (!stepping) {
       step();
     }
+  }
+
+  /** Under a heavy load only the receipts are listed twice, and every commit has one. */
+  private List<KeyRange> rangesOfALook() {
+    boolean heavy = slices.changesIn(Sweeps.BRIEF_FAULT_NANOS) > Slices.MANY_CHANGES;
+    KeyRange wanted = heavy ? Slices.BEYOND_THE_ACCOUNTS : KeyRange.ALL;
+    return area.partitions().stream().flatMap(range -> range.intersect(wanted).stream()).toList();
   }
 
   /** With no list no new receipt is known, so that time is still owed if the copy serves reads. */
@@ -202,6 +212,7 @@ final class HistoryReader implements Reader {
           stepping = failure == null;
           if (stepping) {
             callNanos = loop.nanoTime() - askedAt;
+            side.called(callNanos);
             stepTo(newest, askedAt);
           } else {
             fail();
@@ -215,6 +226,7 @@ final class HistoryReader implements Reader {
     if (position == 0) {
       passOverTo(newest);
     } else if (newest < position) {
+      side.forget();
       skipTo(newest);
     } else if (late && anotherAt > position) {
       skipTo(Math.min(anotherAt, newest));
@@ -222,7 +234,7 @@ final class HistoryReader implements Reader {
         && (listFailed || slices.changesIn(lag) > slices.mostChanges())
         && !sweeps.mayHaveEnded(load)) {
       // The load waits for readers, so the copy was away. Its backlog would keep this reader from
-      // the new commits, and the audit reads it.
+      // the new commits.
       passOverTo(newest);
     }
     long after = position;
@@ -360,6 +372,7 @@ final class HistoryReader implements Reader {
 
   /** The heartbeats in a backlog tell for how long the load ran to make it. */
   private void passOverABacklog(long after, long through) {
+    side.owe(after, through);
     sweeps.late();
     sweeps.skipped();
     LongConsumer lasted = sweeps.passedOverABacklog();
@@ -371,6 +384,7 @@ final class HistoryReader implements Reader {
 
   /** Skips commits that no reader is known to have read, so the load owes their time again. */
   private void passOverTo(long newest) {
+    side.owe(position, newest);
     sweeps.withdraw();
     sweeps.skipped();
     readBacks.passOver();

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.reads;
 
+import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.WrongReads;
@@ -7,7 +8,10 @@ import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -19,14 +23,22 @@ final class LackedLegs {
   /** By then a member that is a little behind has caught up with the fresh read. */
   private static final Duration CATCHING_UP = Duration.ofSeconds(1);
 
+  /** One that is wrong fails the run, so more would only cost the audit time. */
+  private static final int MOST_OPEN = 8;
+
   /** A read that was sent after a moment and at a time. */
-  record Lack(SuspicionBook.Moment before, long sentAt, Row read, ReadDoubt.Slot receipt) {}
+  record Lack(
+      SuspicionBook.Moment before,
+      List<String> sources,
+      long sentAt,
+      Row read,
+      ReadDoubt.Slot receipt) {}
 
   private final Loop loop;
   private final CopyCalls member;
   private final SuspicionBook book;
   private final UnplacedReads unplaced;
-  private String lastRaised = "";
+  private final Set<String> raised = new HashSet<>();
   private int asking;
   private long askedAt;
 
@@ -35,6 +47,13 @@ final class LackedLegs {
     loop = unplaced.loop();
     book = unplaced.book();
     member = new CopyCalls(unplaced.store(), unplaced.store().copies().get(0));
+  }
+
+  /** A read may lack a leg from now on, so the audit must begin to keep history. */
+  void expect() {
+    if (unplaced.hasHistory()) {
+      unplaced.announce();
+    }
   }
 
   void follow(Lack lack) {
@@ -51,6 +70,10 @@ final class LackedLegs {
     return asking > 0 && !unplaced.isTooOld(askedAt);
   }
 
+  List<String> sources(LatestRows read, int row) {
+    return unplaced.sources(read, row);
+  }
+
   SuspicionBook.Moment now() {
     return book.latest();
   }
@@ -65,10 +88,15 @@ final class LackedLegs {
               && marker.size() == 1
               && !unplaced.isTooOld(lack.sentAt)
               && Objects.equals(Text.of(second.join().values(), 0), lack.read.right())
-              && book.all().open().stream().noneMatch(one -> one.name().equals(lastRaised))) {
+              && hasRoom()) {
             raise(lack, Heartbeat.read(marker.values(), 0));
           }
         });
+  }
+
+  private boolean hasRoom() {
+    raised.retainAll(book.all().open().stream().map(Suspicion::name).toList());
+    return raised.size() < MOST_OPEN;
   }
 
   private void raise(Lack lack, Heartbeat now) {
@@ -78,9 +106,9 @@ final class LackedLegs {
     long after = now.ordinal() + BalanceChanges.HEARTBEATS_AHEAD;
     Question question =
         new Question.UnlessAnyWentBack(
-            unplaced.ofTheMembers(lack.before).tails(),
+            UnplacedReads.of(lack.sources, lack.before).tails(),
             after,
             new Question.NextHeartbeat(doubt, after));
-    lastRaised = book.raise(null, question).name();
+    raised.add(book.raise(null, question).name());
   }
 }

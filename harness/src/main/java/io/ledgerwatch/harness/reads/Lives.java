@@ -26,6 +26,11 @@ final class Lives<T> {
 
   private static final int MAX_WAITING = 64;
 
+  /** A copy is far if so many questions about its life in a row have each taken this long. */
+  private static final long FAR_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int SLOW_CALLS = 2;
+
   /** How an answer follows the one before it. */
   enum Since {
     /** The copy may have been restarted, restored or replaced in between. */
@@ -65,6 +70,7 @@ final class Lives<T> {
   private boolean failed = true;
   private long askedAt;
   private long lifeAskedAt;
+  private int slowCalls;
 
   Lives(CopyCalls copy, Loop loop, BiConsumer<T, Since> judge) {
     this.copy = copy;
@@ -90,6 +96,10 @@ final class Lives<T> {
    */
   boolean goesBySilence() {
     return tellsNothing && !known.mayGoBack();
+  }
+
+  boolean isFar() {
+    return slowCalls >= SLOW_CALLS;
   }
 
   /** Makes a read, unless the last one or a question about the copy's life is under way. */
@@ -131,6 +141,8 @@ final class Lives<T> {
         copy.state(),
         (state, failure) -> {
           busy = false;
+          slowCalls =
+              failure == null && loop.nanoTime() - lifeAskedAt >= FAR_NANOS ? slowCalls + 1 : 0;
           if (failure == null) {
             tellsNothing = state.life().isEmpty();
             passOn(state);

@@ -1,22 +1,23 @@
 package io.ledgerwatch.harness.reads;
 
 import io.ledgerwatch.api.Commits;
-import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Receipt;
+import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.reads.StaleLegs.Leg;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,15 +49,21 @@ final class OrderChecks implements OrderedReads.Listener {
   private static final int MAX_LEGS = 4;
   private static final int MAX_SHOWN = 32;
 
+  /** Has a balance looked for in history. */
+  interface Balances {
+    void take(WorkerReads.Sent sent, String copy, long account, long balance);
+  }
+
   private record Shown(Heartbeat heartbeat, long at) {}
 
   private final Loop loop;
   private final Workload workload;
 
   private final Runnable notJudged;
+  private final Balances balances;
   private final long rings;
   private final List<String> members;
-  private final List<OrderedReads> copies = new ArrayList<>();
+  private final Map<String, OrderedReads> copies = new LinkedHashMap<>();
 
   /** When each of the latest heartbeats was first shown; the newest first. */
   private final Deque<Shown> shown = new ArrayDeque<>();
@@ -64,7 +71,14 @@ final class OrderChecks implements OrderedReads.Listener {
   private long unread;
   private long replyNanos;
 
-  OrderChecks(RunSpec spec, Loop loop, Store store, SuspicionBook book, Runnable notJudged) {
+  OrderChecks(
+      RunSpec spec,
+      Loop loop,
+      Store store,
+      SuspicionBook book,
+      Runnable notJudged,
+      Balances balances) {
+    this.balances = balances;
     this.loop = loop;
 
     this.notJudged = notJudged;
@@ -75,9 +89,7 @@ final class OrderChecks implements OrderedReads.Listener {
     for (String name : store.copies()) {
       CopyCalls copy = new CopyCalls(store, name);
       if (store.kind(name).atomic() && !copy.hasOwnPast()) {
-        copies.add(
-            new OrderedReads(
-                copy, spec.bank().spendable(), spec.workerNodes().size(), loop, book, this));
+        copies.put(name, new OrderedReads(copy, spec, workload, loop, book, this));
       }
     }
     if (!copies.isEmpty()) {
@@ -91,28 +103,16 @@ final class OrderChecks implements OrderedReads.Listener {
       return;
     }
     int[] committed = IntStream.range(0, batch.size()).filter(t -> isDone(answers, t)).toArray();
-    Longs slots = new Longs(committed.length);
-    Longs reached = new Longs(committed.length);
-    List<Receipt> receipts = new ArrayList<>(committed.length);
+    CommittedTransfers transfers = new CommittedTransfers();
     for (int t : committed) {
-      int last = batch.endWrite(t) - 1;
-      slots.add(batch.keys().get(last));
-      Receipt receipt = Objects.requireNonNull(Receipt.read(batch.values(), last));
-      receipts.add(receipt);
-      reached.add(Receipt.reached(receipt));
+      ReadDoubt.Slot slot = slot(batch, t);
+      transfers.add(Streams.ofSlotKey(slot.key()), slot.reached() - 1);
     }
     if (committed.length > 0) {
       OrderedReads.Batch done =
           new OrderedReads.Batch(
-              sentAt,
-              loop.nanoTime(),
-              shownBefore(sentAt),
-              slots,
-              reached,
-              receipts,
-              legs(batch, committed, slots, reached),
-              (copy, place) -> answers.mayShowEarly(committed[place], members.indexOf(copy)));
-      copies.forEach(reads -> reads.add(done));
+              sentAt, loop.nanoTime(), shownBefore(sentAt), transfers, legs(batch, committed));
+      copies.forEach((copy, reads) -> reads.add(done, early(answers, committed, copy)));
     }
     replyNanos = Math.min(LONGEST_REPLY_NANOS, loop.nanoTime() - sentAt);
     unread += batch.size();
@@ -129,8 +129,12 @@ final class OrderChecks implements OrderedReads.Listener {
     return copies.isEmpty() ? 0 : (replyNanos + SHOWN_NANOS) * attempts / rings;
   }
 
+  boolean readsACopy() {
+    return !copies.isEmpty();
+  }
+
   boolean isBusy() {
-    return copies.stream().anyMatch(OrderedReads::isBusy);
+    return copies.values().stream().anyMatch(OrderedReads::isBusy);
   }
 
   @Override
@@ -148,9 +152,14 @@ final class OrderChecks implements OrderedReads.Listener {
     notJudged.run();
   }
 
+  @Override
+  public void gave(WorkerReads.Sent sent, String copy, long account, long balance) {
+    balances.take(sent, copy, account, balance);
+  }
+
   private void read() {
     unread = 0;
-    copies.forEach(OrderedReads::tick);
+    copies.values().forEach(OrderedReads::tick);
   }
 
   private Heartbeat shownBefore(long time) {
@@ -161,7 +170,22 @@ final class OrderChecks implements OrderedReads.Listener {
         .orElse(Heartbeat.NONE);
   }
 
-  private Map<Integer, Leg> legs(Transactions batch, int[] committed, Longs slots, Longs reached) {
+  private BitSet early(Commits answers, int[] committed, String copy) {
+    int member = members.indexOf(copy);
+    BitSet early = new BitSet(0);
+    for (int place = 0; place < committed.length; place++) {
+      early.set(place, answers.mayShowEarly(committed[place], member));
+    }
+    return early;
+  }
+
+  private static ReadDoubt.Slot slot(Transactions batch, int transaction) {
+    int last = batch.endWrite(transaction) - 1;
+    Receipt receipt = Objects.requireNonNull(Receipt.read(batch.values(), last));
+    return new ReadDoubt.Slot(batch.keys().get(last), Receipt.reached(receipt));
+  }
+
+  private Map<Integer, Leg> legs(Transactions batch, int[] committed) {
     Map<Integer, Leg> legs = new HashMap<>();
     // Nobody has read the balances that a payment leaves.
     int end =
@@ -182,7 +206,7 @@ final class OrderChecks implements OrderedReads.Listener {
               batch.keys().get(write),
               Decimal.read(batch.expected(), write),
               Decimal.read(batch.values(), write),
-              new ReadDoubt.Slot(slots.get(coldest / 2), reached.get(coldest / 2))));
+              slot(batch, committed[coldest / 2])));
     }
     return legs;
   }

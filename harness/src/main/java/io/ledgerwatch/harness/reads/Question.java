@@ -275,7 +275,12 @@ public sealed interface Question extends Suspicion.OfARead
       List<Row> rows = next.doubt.reads().rows();
       long[] keys = rows.stream().mapToLong(Row::key).sorted().distinct().toArray();
       return copy.readNow(keys)
-          .thenApply(now -> rows.stream().filter(row -> !isIn(now.values(), keys, row)).toList())
+          .thenApply(
+              now ->
+                  rows.stream()
+                      .map(row -> beside(now.values(), keys, row))
+                      .filter(Row::holds)
+                      .toList())
           .thenCompose(
               left ->
                   left.isEmpty()
@@ -283,8 +288,8 @@ public sealed interface Question extends Suspicion.OfARead
                       : new NextHeartbeat(next.doubt.ofRows(left), next.ordinal).ask(copy));
     }
 
-    private static boolean isIn(Values now, long[] keys, Row row) {
-      return Objects.equals(Text.of(now, Arrays.binarySearch(keys, row.key())), row.got());
+    private static Row beside(Values now, long[] keys, Row row) {
+      return Contradicted.by(row, now, Arrays.binarySearch(keys, row.key())).row();
     }
   }
 

@@ -39,6 +39,9 @@ public final class Readers {
 
   private static final Method BEATS = new Method("reads.beat");
 
+  /** The number of an area that the caller reads, or tries to. */
+  private static final Method SIGN = new Method("reads.sign");
+
   /** Is called on the readers' loop. */
   public interface Listener {
     /** A transfer that a copy had shown was later fenced as absent. */
@@ -138,6 +141,13 @@ public final class Readers {
           loop.execute(() -> hear(caller, word));
           return CompletableFuture.completedFuture(new Out());
         });
+    network.serve(
+        SIGN,
+        (caller, body) -> {
+          int area = (int) body.unsigned();
+          loop.execute(() -> Objects.requireNonNull(turns().get(area)).attended());
+          return CompletableFuture.completedFuture(new Out());
+        });
     if (areas.stream().anyMatch(this::mayRead)) {
       loop.every(TICK, this::tick);
       loop.every(BEAT, this::beat);
@@ -218,6 +228,11 @@ public final class Readers {
               turn.beat(
                   number,
                   (node, beat) -> beats.computeIfAbsent(node, none -> new ArrayList<>()).add(beat));
+              for (String node : turn.toBeSignalled()) {
+                loop.when(
+                    network.call(node, SIGN, new Out().unsigned(number), BEAT),
+                    (reply, lost) -> {});
+              }
             });
     reading = known.merge(new Reading(own, 0, 0));
     if (turns.values().stream().anyMatch(Turn::needsLoadToWait)) {

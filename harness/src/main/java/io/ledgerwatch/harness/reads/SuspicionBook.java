@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,13 @@ public final class SuspicionBook {
    */
   public record Moment(long verified, long window, Map<String, String> tails) {
     static final Moment NONE = new Moment(0, 0, Map.of());
+
+    /** A member that gives no token is left out. */
+    Map<String, String> knownTails() {
+      Map<String, String> known = new TreeMap<>(tails);
+      known.values().removeIf(String::isEmpty);
+      return known;
+    }
   }
 
   private final String origin;
@@ -56,6 +64,9 @@ public final class SuspicionBook {
   public synchronized void hear(Suspicions known, Moment now) {
     if (now.verified > latest.verified) {
       earlier = latest.verified == 0 ? now : latest;
+      latest = now;
+    } else if (now.verified == latest.verified) {
+      // Nothing is verified while a copy is away, and the tokens may change meanwhile.
       latest = now;
     }
     save(all.merge(known.of(all.raised().keySet())));

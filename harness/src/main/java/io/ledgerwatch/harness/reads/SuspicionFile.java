@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
@@ -26,14 +27,20 @@ public final class SuspicionFile {
     file = dataDir.resolve("suspicions.json");
   }
 
+  /** A file that cannot be read bars a pass for good. */
   public Suspicions load() {
+    return read().orElseGet(() -> Suspicions.ofDamaged(file));
+  }
+
+  /** Empty if the file cannot be read now, as while its disk has no power. */
+  public Optional<Suspicions> read() {
     try {
-      return FactFiles.STORED.readValue(Files.readAllBytes(file), Suspicions.class);
+      return Optional.of(FactFiles.STORED.readValue(Files.readAllBytes(file), Suspicions.class));
     } catch (NoSuchFileException e) {
-      return Suspicions.NONE;
+      return Optional.of(Suspicions.NONE);
     } catch (IOException | JacksonException e) {
       LOG.debug("Cannot read {}: {}", file, e.getMessage());
-      return Suspicions.ofDamaged(file);
+      return Optional.empty();
     }
   }
 

@@ -1,11 +1,9 @@
 package io.ledgerwatch.harness.reads;
 
 import io.ledgerwatch.api.Commits;
-import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Promise;
-import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Decimal;
@@ -19,10 +17,17 @@ import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.wire.Loop;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.agrona.collections.IntArrayList;
 
 /**
  * Judges the reads on which a node's workers build their transfers. They may be stale, unless the
@@ -43,7 +48,18 @@ public final class WorkerReads {
   private final Store store;
   private final FreshReads fresh;
   private final LackedLegs legs;
+  private final UnplacedReads unplaced;
+  private final SuspectedHistory suspected;
+  private final UnprovenRows unproven;
+  private final SecondReads secondReads;
   private final BalanceGatherer balances;
+
+  /** For what single copies show beside a receipt, which may be behind whatever is promised. */
+  private final BalanceGatherer balancesOfCopies;
+
+  private final UnlistedBalances unlisted;
+  private final boolean hasHistory;
+
   private final Workload workload;
   private final OrderChecks order;
   private final SuspicionBook book;
@@ -55,19 +71,26 @@ public final class WorkerReads {
   private long sampledAt;
   private int samples;
   private long notJudged;
+  private long leftOut;
 
-  public WorkerReads(RunSpec spec, String node, Loop loop, Store store, SuspicionBook book) {
+  public WorkerReads(RunSpec spec, Loop loop, Store store, SuspicionBook book) {
     this.book = book;
     bank = spec.bank();
     this.loop = loop;
     this.store = store;
-    UnplacedReads unplaced = new UnplacedReads(loop, store, book);
+    unplaced = new UnplacedReads(loop, store, book);
     legs = new LackedLegs(unplaced);
-    balances = new BalanceGatherer(spec, node, unplaced);
-    fresh = new FreshReads(loop, store, this::suspects, legs, this::judgeReceipts);
+    hasHistory = unplaced.hasHistory();
+    unlisted = new UnlistedBalances(unplaced);
+    suspected = new SuspectedHistory(book);
+    unproven = new UnprovenRows(spec.writesDifferences());
+    secondReads = new SecondReads(loop, store, this::suspects);
+    balances = new BalanceGatherer(spec, unplaced, store.promises().contains(Promise.FRESH_READS));
+    balancesOfCopies = new BalanceGatherer(spec, unplaced, false);
+    fresh = new FreshReads(bank, loop, store, this::suspects, legs, this::judgeReadBack);
 
     workload = new Workload(bank);
-    order = new OrderChecks(spec, loop, store, book, () -> notJudged++);
+    order = new OrderChecks(spec, loop, store, book, () -> notJudged++, this::takeFromACopy);
     sampledAt = loop.nanoTime();
   }
 
@@ -79,24 +102,99 @@ public final class WorkerReads {
   /** Takes every read again, with the transfers that were built on it, which may be none. */
   public void builtOn(
       Sent sent, long[] keys, LatestRows read, Transactions batch, Commits answers) {
-    if (!canBeReadAgain(read, 0)) {
-      balances.take(sent, keys, read, batch, answers);
+    int[] rows = unproven.of(keys, read, batch, answers);
+    judge(sent, keys, read, rows);
+    fresh.builtOn(sent, keys, read, rows);
+  }
+
+  private void judgeReadBack(Sent sent, long[] keys, LatestRows read, int[] rows) {
+    IntStream.of(rows)
+        .filter(row -> isNoBalance(keys, read, row))
+        .findFirst()
+        .ifPresent(row -> noBalance(keys, read, row));
+    judge(sent, keys, read, rows);
+  }
+
+  private boolean isNoBalance(long[] keys, LatestRows read, int row) {
+    return bank.has(keys[row]) && !bank.isWithinLimits(Decimal.read(read.values(), row));
+  }
+
+  /**
+   * Judges some rows of a read, each in the way that the read allows. {@link #noBalance} has the
+   * impossible ones.
+   */
+  private void judge(Sent sent, long[] keys, LatestRows read, int[] rows) {
+    IntArrayList placed = new IntArrayList();
+    List<Row> inThePast = new ArrayList<>();
+    Set<String> theirSources = new TreeSet<>();
+    for (int row : rows) {
+      if (isNoBalance(keys, read, row)) {
+        continue;
+      }
+      if (secondReads.canRepeat(read, row)) {
+        placed.addInt(row);
+      } else if (!bank.has(keys[row])) {
+        judgeReceipt(keys[row], read, row);
+      } else if (hasHistory) {
+        balances.take(
+            sent, unplaced.sources(read, row), keys[row], Decimal.read(read.values(), row));
+      } else if (store.promises().contains(Promise.FRESH_READS)) {
+        theirSources.addAll(unplaced.sources(read, row));
+        inThePast.add(new Row(How.NOT_IN_HISTORY, keys[row], 0, Text.of(read.values(), row), null));
+      } else {
+        leftOut++;
+      }
+    }
+    unlisted.take(sent, theirSources, inThePast);
+    secondReads.take(sent.before(), keys, read, placed.toIntArray());
+  }
+
+  private void takeFromACopy(Sent sent, String copy, long account, long balance) {
+    if (hasHistory) {
+      balancesOfCopies.take(sent, unplaced.behind(copy), account, balance);
     }
   }
 
   public void tick(boolean stopped) {
+    suspected.tick();
     balances.tick(stopped);
+    balancesOfCopies.tick(stopped);
   }
 
-  /** The balances that nobody will judge. */
+  /** Whether the load must wait, because so much that was read has yet to be judged. */
+  public boolean isBehind() {
+    return secondReads.isBehind()
+        || unlisted.isBehind()
+        || balances.isBehind()
+        || balancesOfCopies.isBehind();
+  }
+
+  /** The window after which the audit must keep history for these reads; 0 if they need none. */
+  public long historyNeededAfter() {
+    boolean raisesDoubts = order.readsACopy() || book.all().expectUnplacedReads();
+    return Stream.of(
+            balances.historyNeeded(),
+            balancesOfCopies.historyNeeded(),
+            raisesDoubts ? suspected.needed() : LongStream.empty())
+        .flatMapToLong(windows -> windows)
+        .min()
+        .orElse(0);
+  }
+
+  /** The rows that nobody can judge any more. */
   public ReadCounts.LeftOut leftOut() {
-    return balances.leftOut();
+    return new ReadCounts.LeftOut(leftOut + secondReads.leftOut() + unlisted.leftOut());
   }
 
   /** Takes the store's answers to a batch that was sent at this time. */
   public void answered(Transactions batch, Commits answers, long sentAt) {
     fresh.answered(batch, answers);
     order.answered(batch, answers, sentAt);
+    if (IntStream.range(0, answers.size())
+        .anyMatch(t -> answers.status(t) == Commits.Status.UNKNOWN)) {
+      balances.unanswered(sentAt);
+      balancesOfCopies.unanswered(sentAt);
+    }
   }
 
   /** Takes a read of a slot that had reached further before the read was sent. */
@@ -116,24 +214,36 @@ public final class WorkerReads {
 
   /** Whether the last commits may yet show a wrong read. That ends within seconds of the load. */
   public boolean isBusy() {
-    return order.isBusy() || legs.isBusy() || balances.isBusy();
+    return order.isBusy()
+        || legs.isBusy()
+        || secondReads.isBusy()
+        || unlisted.isBusy()
+        || balances.isBusy()
+        || balancesOfCopies.isBusy();
   }
 
   /** How many answers looked wrong, where the store then gave no way to tell. */
   public long notJudged() {
-    return notJudged;
+    return notJudged + balances.excused() + balancesOfCopies.excused();
   }
 
-  /** Takes every read, and checks a part of one a few times a second. */
-  public void saw(long[] keys, LatestRows read) {
+  /**
+   * Takes every read as it comes. A commit proves a value and not the position that was named for
+   * it, so a few times a second some rows are repeated whatever becomes of their transfers.
+   */
+  public void saw(Sent sent, long[] keys, LatestRows read) {
     if (loop.nanoTime() - sampledAt < SAMPLE_NANOS) {
       return;
     }
     sampledAt = loop.nanoTime();
     int row = Math.floorMod(samples++, read.size());
-    judgeReceipts(keys, read);
     learnOpening(keys, read, row);
-    readAgain(keys, read, row, false);
+    int[] rows =
+        IntStream.range(row, keys.length)
+            .limit(SAMPLE_ROWS)
+            .filter(i -> secondReads.canRepeat(read, i))
+            .toArray();
+    judge(sent, keys, read, rows);
   }
 
   /** Takes a read that gave an account no balance, or more than the whole bank has. */
@@ -150,14 +260,6 @@ public final class WorkerReads {
     suspects(source).suspect(new Question.NoBalance(wrong, notBefore));
   }
 
-  /** Whether the copy that gave a row can be asked for it at the same position. */
-  private boolean canBeReadAgain(LatestRows read, int row) {
-    int source = source(read, row);
-    return source != UNKNOWN_SOURCE
-        && position(read, row) != 0
-        && store.kind(store.copies().get(source)).oldReads();
-  }
-
   static int source(LatestRows read, int row) {
     return row < read.sources().size() ? (int) read.sources().get(row) : UNKNOWN_SOURCE;
   }
@@ -170,18 +272,14 @@ public final class WorkerReads {
    * However old a receipt is, it must be the one that its worker drew. The slot may be damaged, and
    * is soon written again, so only the audit can tell that it was the read that was wrong.
    */
-  private void judgeReceipts(long[] keys, LatestRows read) {
-    for (int row = 0; row < Math.min(keys.length, SAMPLE_ROWS); row++) {
-      Receipt shown = Text.isSlot(keys[row]) ? Receipt.read(read.values(), row) : null;
-      if (shown != null && !shown.fences() && !canBeReadAgain(read, row)) {
-        Receipt drawn = workload.draw(Streams.ofSlotKey(keys[row]), shown.sequence());
-        if (!shown.equals(drawn)) {
-          suspects(source(read, row))
-              .unlessStored(
-                  new Row(
-                      How.NEVER_HELD, keys[row], position(read, row), shown.text(), drawn.text()));
-          return;
-        }
+  private void judgeReceipt(long key, LatestRows read, int row) {
+    Receipt shown = Text.isSlot(key) ? Receipt.read(read.values(), row) : null;
+    if (shown != null && !shown.fences()) {
+      Receipt drawn = workload.draw(Streams.ofSlotKey(key), shown.sequence());
+      if (!shown.equals(drawn)) {
+        suspects(source(read, row))
+            .unlessStored(
+                new Row(How.NEVER_HELD, key, position(read, row), shown.text(), drawn.text()));
       }
     }
   }
@@ -214,61 +312,6 @@ public final class WorkerReads {
         ? CopyCalls.isBalance(read.values(), row)
             && Decimal.read(read.values(), row) != bank.openingBalance(key)
         : !read.values().isAbsent(row);
-  }
-
-  /**
-   * Reads some rows at the position that their source named. A failover that uses positions again
-   * makes one such pair of reads differ, and so does damage. So one pair is only suspected, and a
-   * second one is proof.
-   */
-  private void readAgain(long[] keys, LatestRows read, int row, boolean differedBefore) {
-    int source = source(read, row);
-    long position = position(read, row);
-    if (!canBeReadAgain(read, row)) {
-      return;
-    }
-    CopyCalls copy = calls(source);
-    CopyState before = new CopyState("", book.earlierTail(copy.copy()), "", 0);
-    int[] rows =
-        IntStream.range(row, keys.length)
-            .filter(i -> source(read, i) == source && position(read, i) == position)
-            .limit(SAMPLE_ROWS)
-            .toArray();
-    long[] sample = IntStream.of(rows).mapToLong(i -> keys[i]).toArray();
-    loop.when(
-        copy.read(position, sample),
-        (again, failure) -> {
-          int at = failure == null ? firstDifference(read, rows, again) : -1;
-          if (at < 0) {
-            return;
-          }
-          String got = Text.of(read.values(), rows[at]);
-          Row wrong =
-              new Row(How.SECOND_READ, sample[at], position, got, Text.of(again.values(), at));
-          if (differedBefore) {
-            suspects(source).contradicted(wrong);
-          } else {
-            suspects(source).differed(before, wrong);
-            readBothAgain(sample);
-          }
-        });
-  }
-
-  private void readBothAgain(long[] keys) {
-    loop.when(
-        store.readLatest(keys),
-        (read, failure) -> {
-          if (failure == null && read.size() == keys.length) {
-            readAgain(keys, read, 0, true);
-          }
-        });
-  }
-
-  private static int firstDifference(LatestRows read, int[] rows, Rows again) {
-    return IntStream.range(0, rows.length)
-        .filter(i -> !read.values().same(rows[i], again.values(), i))
-        .findFirst()
-        .orElse(-1);
   }
 
   private CopyCalls calls(int source) {

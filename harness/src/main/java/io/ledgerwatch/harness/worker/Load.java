@@ -82,6 +82,7 @@ public interface Load {
    * @param lacked a transfer that the store had acknowledged, and that its slot keeps lacking
    * @param awaitsAudit whether every stream waits for a slot whose receipt is not verified yet
    * @param readsNotJudged answers to this process that looked wrong, with no way to tell
+   * @param historyNeededAfter the window after which its reads need history; 0 if they need none
    * @param balancesLeftOut null if there are none
    * @param holdup null until it has stopped
    */
@@ -99,6 +100,7 @@ public interface Load {
       @Nullable TransferId lacked,
       boolean awaitsAudit,
       long readsNotJudged,
+      long historyNeededAfter,
       ReadCounts.@Nullable LeftOut balancesLeftOut,
       @Nullable Holdup holdup) {
     /** A leader reads thousands a second, so what is empty is not sent, nor are all names. */
@@ -122,6 +124,7 @@ public interface Load {
           lacked,
           awaitsAudit,
           readsNotJudged,
+          historyNeededAfter,
           balancesLeftOut,
           holdup);
     }

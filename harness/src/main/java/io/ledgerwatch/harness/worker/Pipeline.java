@@ -216,7 +216,7 @@ final class Pipeline {
           if (failure == null && read.size() == keys.length) {
             health.storeAnswered();
             send(round, asked, keys, read, readAt);
-            reads.saw(keys, read);
+            reads.saw(asked, keys, read);
           } else {
             health.refused();
             if (loop.nanoTime() - readAt > TIMED_OUT_NANOS) {

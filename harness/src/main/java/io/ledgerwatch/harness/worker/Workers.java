@@ -62,7 +62,7 @@ public final class Workers implements Load {
     pacer = new Pacer(spec, store.takesChains(), loop.nanoTime());
     health = new WorkerHealth(loop);
     slots = new SlotWatch(loop, store);
-    reads = new WorkerReads(spec, node, loop, store, suspicions);
+    reads = new WorkerReads(spec, loop, store, suspicions);
     pipeline = new Pipeline(spec, loop, store, streams, pacer, book, slots, reads, health);
     loop.every(TICK, this::tick);
     loop.every(TICK, pipeline::keepTrying);
@@ -100,7 +100,7 @@ public final class Workers implements Load {
 
   @Override
   public void waitForReaders(boolean waits) {
-    pacer.hold(waits, loop.nanoTime());
+    pacer.hold(waits || reads.isBehind(), loop.nanoTime());
   }
 
   @Override
@@ -118,6 +118,7 @@ public final class Workers implements Load {
         slots.lacked(),
         streams.awaitAudit(),
         reads.notJudged(),
+        reads.historyNeededAfter(),
         reads.leftOut().equals(ReadCounts.LeftOut.NONE) ? null : reads.leftOut(),
         stopped ? pipeline.timeSpent().holdup() : null);
   }

@@ -191,6 +191,7 @@ final class Close implements IntentLogKeeper, FactKeeper.Shelf {
               null,
               false,
               0,
+              0,
               null,
               holdup));
     }

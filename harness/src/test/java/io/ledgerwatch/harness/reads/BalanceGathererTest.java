@@ -5,16 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.CopyKind;
 import io.ledgerwatch.api.ForwardingStore;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.Rows;
-import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.Heartbeat;
-import io.ledgerwatch.audit.ReadCounts.LeftOut;
+import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.RunSpec;
@@ -32,7 +30,8 @@ import org.junit.jupiter.api.Test;
 
 /** Every account has 100 on the members, and workers are given other balances. */
 class BalanceGathererTest {
-  private static final RunSpec SPEC = Specs.of(new Bank(1, 10_000, 500_000, 0, 5), 4, 30, 1, 1, 1);
+  private static final RunSpec SPEC =
+      Specs.of(new Bank(1, 400_000, 20_000_000, 0, 5), 4, 30, 1, 1, 1);
   private static final SuspicionBook.Moment BEFORE =
       new SuspicionBook.Moment(5, 5, Map.of("a", "tail", "b", "tail"));
 
@@ -47,16 +46,14 @@ class BalanceGathererTest {
   }
 
   @Test
-  void onlyWhatNoCommitProvesAndTheMemberLacksGoesToTheAudit() {
-    give(Commits.Status.COMMITTED, 101, 1);
-    give(Commits.Status.REFUSED, 100, 2);
-    give(Commits.Status.REFUSED, 102, 3);
-    give(Commits.Status.UNKNOWN, 103, 4);
+  void onlyWhatTheMemberLacksGoesToTheAudit() {
+    give(100, 2);
+    give(102, 3);
+    give(103, 4);
     assertThat(gatherer.isBusy()).isTrue();
     run(1100);
 
     assertThat(raised()).extracting(Row::key).containsExactly(3L, 4L);
-    assertThat(gatherer.leftOut()).isEqualTo(LeftOut.NONE);
   }
 
   @Test
@@ -64,100 +61,162 @@ class BalanceGathererTest {
     giveOneThatTheMemberHas();
     run(10_000);
     assertThat(raised()).isEmpty();
+    assertThat(gatherer.historyNeeded().min()).hasValue(BEFORE.window());
+
     store.balance = "100";
-    run(1100);
+    verify(11);
 
     assertThat(raised()).extracting(Row::got, Row::right).containsExactly(tuple("101", "100"));
-    assertThat(gatherer.leftOut()).isEqualTo(LeftOut.NONE);
+    assertThat(gatherer.historyNeeded().min()).hasValue(BEFORE.window());
   }
 
   @Test
   void itIsProvenByALookAfterALaterSnapshotIsVerified() {
     giveOneThatTheMemberHas();
-    store.heartbeat = new Heartbeat(20, 1, 20);
-    book.hear(Suspicions.NONE, new SuspicionBook.Moment(10, 10, BEFORE.tails()));
-    run(3000);
+    verify(10);
     assertThat(gatherer.isBusy()).as("that snapshot may be older than the read").isTrue();
-    book.hear(Suspicions.NONE, new SuspicionBook.Moment(11, 11, BEFORE.tails()));
-    run(1100);
+
+    verify(11);
 
     assertThat(gatherer.isBusy()).isFalse();
     assertThat(raised()).isEmpty();
-    assertThat(gatherer.leftOut()).isEqualTo(LeftOut.NONE);
+    assertThat(gatherer.historyNeeded()).isEmpty();
   }
 
   @Test
-  void itIsCountedIfTheLoadEndsFirst() {
+  void itGoesToTheAuditIfTheLoadEndsFirst() {
     giveOneThatTheMemberHas();
+    give(101, 2);
+
     gatherer.tick(true);
     world.run(Duration.ofMillis(100));
 
     assertThat(gatherer.isBusy()).isFalse();
-    assertThat(gatherer.leftOut()).isEqualTo(new LeftOut(1, 0));
+    assertThat(raised()).extracting(Row::key).containsExactly(1L, 2L);
   }
 
   @Test
-  void soAreThoseBeyondTwoBatchesThatWaitForASnapshot() {
-    for (int second = 0; second < 3; second++) {
-      long from = second * 2048L;
-      give(Commits.Status.REFUSED, 100, LongStream.range(from, from + 2048).toArray());
+  void soDoThoseThatAreTooManyToWaitForASnapshot() {
+    give(100, LongStream.range(0, 70_000).toArray());
+    run(2200);
+
+    assertThat(raised()).hasSize(16_384);
+  }
+
+  @Test
+  void everyBalanceReachesTheAuditHoweverManyThereAreAndTheLoadWaitsMeanwhile() {
+    give(101, LongStream.range(0, 400_000).toArray());
+    run(1100);
+    assertThat(raised()).as("what the facts carry at once").hasSize(1 << 17);
+    assertThat(gatherer.isBehind()).isTrue();
+
+    Set<Long> judged = new HashSet<>();
+    while (!raised().isEmpty()) {
+      raised().forEach(row -> judged.add(row.key()));
+      book.all().open().forEach(book::clear);
+      run(20);
+    }
+
+    assertThat(judged).hasSize(400_000);
+    assertThat(gatherer.isBehind()).isFalse();
+  }
+
+  @Test
+  void balancesWaitWhileTheAuditIsEightBatchesBehind() {
+    for (int account = 1; account <= 10; account++) {
+      give(101, account);
       run(1100);
     }
-    run(1000);
+    assertThat(raised()).hasSize(8);
 
-    assertThat(gatherer.leftOut()).isEqualTo(new LeftOut(2048, 0));
+    book.all().open().forEach(book::clear);
+    run(100);
+
+    assertThat(raised()).extracting(Row::key).containsExactly(9L, 10L);
   }
 
   @Test
-  void aCommitThatAddsTheDifferenceProvesNothing() {
-    gatherer = gatherer(SPEC.writing(true));
-    give(Commits.Status.COMMITTED, 101, 1);
-    run(1100);
-
-    assertThat(raised()).extracting(Row::got).containsExactly("101");
-  }
-
-  @Test
-  void whatExceedsABatchIsCounted() {
-    give(Commits.Status.REFUSED, 101, LongStream.range(0, 3000).toArray());
-    run(1100);
-
-    assertThat(raised()).hasSize(2048);
-    assertThat(gatherer.leftOut()).isEqualTo(new LeftOut(3000 - 2048, 0));
-  }
-
-  @Test
-  void theSecondOfSixteenNodesTakesEverySecondTurn() {
+  void sixteenNodesAllPassOnEveryBatch() {
     gatherer = gatherer(Specs.of(SPEC.bank(), 16, 30, 16, 1, 1));
     for (int account = 1; account <= 4; account++) {
-      give(Commits.Status.REFUSED, 101, account);
+      give(101, account);
       run(1100);
     }
 
-    assertThat(raised()).extracting(Row::key).containsExactly(2L, 4L);
-    assertThat(gatherer.leftOut().count()).isEqualTo(2);
+    assertThat(raised()).extracting(Row::key).containsExactly(1L, 2L, 3L, 4L);
   }
 
   @Test
-  void anotherMemberIsAskedIfOneIsAwayAndTheTimeWithNoneIsMeasured() {
-    store.away.add("a");
-    give(Commits.Status.REFUSED, 101, 1);
-    run(1500);
-    store.away.add("b");
-    for (int second = 0; second < 4; second++) {
-      give(Commits.Status.REFUSED, 101, 2);
-      run(1000);
-    }
-    run(5000);
+  void onlyTheMemberThatGaveABalanceCanExcuseItByACrash() {
+    give(101, 1);
+    run(1100);
+
+    GivenBalances given = (GivenBalances) book.all().open().get(0).stage();
+    assertThat(((Question.UnlessAnyWentBack) given.about(given.rows())).tails())
+        .containsOnlyKeys("a");
+  }
+
+  @Test
+  void aCrashBeforeAReadIsKnownThoughNothingHasBeenVerifiedSince() {
+    Map<String, String> tails = Map.of("a", "another", "b", "tail");
+    book.hear(Suspicions.NONE, new SuspicionBook.Moment(5, 5, tails));
+
+    assertThat(book.latest().tails()).isEqualTo(tails);
+  }
+
+  @Test
+  void aSuspicionThatIsToldOfLateKeepsTheHistoryFromBeforeItsRead() {
+    SuspectedHistory history = new SuspectedHistory(book);
+    book.hear(Suspicions.NONE, new SuspicionBook.Moment(30, 30, BEFORE.tails()));
+    history.tick();
+    Row read = new Row(WrongReads.How.NEVER_HELD, 1, 0, "1", "2");
+    Suspicion raised = book.raise("a", new Question.Unanswerable(read));
+    book.hear(Suspicions.NONE, new SuspicionBook.Moment(90, 90, BEFORE.tails()));
+    history.tick();
+    assertThat(history.needed().min()).hasValue(21);
+
+    book.clear(raised);
+    history.tick();
+    assertThat(history.needed().min()).hasValue(81);
+  }
+
+  @Test
+  void membersAreAskedUntilOneAnswers() {
+    store.away.addAll(List.of("a", "b"));
+    give(101, 1);
+    run(20_000);
+    assertThat(gatherer.historyNeeded().min()).hasValue(BEFORE.window());
+
+    store.away.remove("b");
+    run(200);
 
     assertThat(raised()).extracting(Row::key).containsExactly(1L);
-    assertThat(gatherer.leftOut().count()).isEqualTo(4);
-    assertThat(gatherer.leftOut().longestMillis()).isBetween(3000L, 3100L);
+  }
+
+  @Test
+  void aNodeThatHasTooManyBatchesInDoubtBarsAPassForGood() {
+    SuspicionBook.Moment now = book.latest();
+    for (int account = 1; account <= 20; account++) {
+      give(101, account);
+      run(1100);
+      for (Suspicion one : book.all().open()) {
+        if (one.stage() instanceof GivenBalances given) {
+          WrongReads reads = WrongReads.one(null, given.read());
+          ReadDoubt doubt = new ReadDoubt(reads, given.until(), given.until(), null, true);
+          book.hear(book.all().with(one.at(doubt)), now);
+        }
+      }
+    }
+
+    assertThat(book.all().open())
+        .hasSize(17)
+        .filteredOn(one -> one.stage() instanceof Question.Unanswerable)
+        .hasSize(1);
   }
 
   @Test
   void aBalanceThatTheMemberHasAtASecondLookWasRight() {
-    give(Commits.Status.REFUSED, 101, 1);
+    give(101, 1);
     run(1100);
     GivenBalances given = (GivenBalances) book.all().open().get(0).stage();
     Question question = ((Question.UnlessAnyWentBack) given.about(given.rows())).question();
@@ -171,25 +230,24 @@ class BalanceGathererTest {
 
   private void giveOneThatTheMemberHas() {
     store.balance = "101";
-    give(Commits.Status.REFUSED, 101, 1);
+    give(101, 1);
     run(1100);
   }
 
   private BalanceGatherer gatherer(RunSpec spec) {
-    return new BalanceGatherer(spec, "worker-2", new UnplacedReads(node, store, book));
+    return new BalanceGatherer(spec, new UnplacedReads(node, store, book), true);
   }
 
-  private void give(Commits.Status outcome, long balance, long... accounts) {
-    LatestRows read = new LatestRows(accounts.length);
-    Transactions built = new Transactions(accounts.length);
-    for (int row = 0; row < accounts.length; row++) {
-      read.add(("" + balance).getBytes(US_ASCII), 0, 0);
-      built.write(accounts[row], read, row, new byte[] {'7'}, 1);
+  private void give(long balance, long... accounts) {
+    for (long account : accounts) {
+      gatherer.take(new WorkerReads.Sent(BEFORE, node.nanoTime()), List.of("a"), account, balance);
     }
-    built.end();
-    Commits answers = new Commits(1);
-    answers.set(0, outcome, 0);
-    gatherer.take(new WorkerReads.Sent(BEFORE, node.nanoTime()), accounts, read, built, answers);
+  }
+
+  private void verify(long window) {
+    store.heartbeat = new Heartbeat(20, 1, 20);
+    book.hear(Suspicions.NONE, new SuspicionBook.Moment(window, window, BEFORE.tails()));
+    run(1100);
   }
 
   private void run(long millis) {

@@ -81,7 +81,7 @@ public final class MisreadStore {
   int accountShards = 2;
 
   /** What every answer takes, beyond its way. */
-  Duration slowness = Duration.ZERO;
+  public Duration slowness = Duration.ZERO;
 
   /** What a list of changes takes besides. */
   Duration listTime = Duration.ZERO;

@@ -749,6 +749,34 @@ class ReadersTest {
   }
 
   @Test
+  void aFleetsLoadWaitsOnceAllUsualReadersOfAnAreaAreGone() {
+    spec = Specs.of(BANK, 1, 500, 1, 1, 18);
+    start(1, CopyKind.MEMBER, false);
+    List<String> usual = Roster.of(spec).relayed();
+    usual.forEach(this::startNode);
+    run(1500);
+    assertThat(loadWaitsUntil).isZero();
+
+    usual.forEach(node -> world.node(node).kill());
+    run(2000);
+
+    assertThat(loadWaitsUntil).as("the load waits").isPositive();
+  }
+
+  @Test
+  void itDoesNotWaitWhileTheyAskACopyThatIsAway() {
+    spec = Specs.of(BANK, 1, 500, 1, 1, 18);
+    start(1, CopyKind.MEMBER, false);
+    Roster.of(spec).relayed().forEach(this::startNode);
+    run(1500);
+
+    store.slowness = Duration.ofSeconds(20);
+    run(12_000);
+
+    assertThat(loadWaitsUntil).isZero();
+  }
+
+  @Test
   void aFleetsSlowReaderHandsItsAreaOnAndOnlyASlowCopyLowersTheLoad() {
     spec = Specs.of(BANK, 1, 500, 1, 1, 18);
     start(1, CopyKind.MEMBER, false);
@@ -822,6 +850,22 @@ class ReadersTest {
     assertThat(found).isNotEmpty().allMatch(reads -> reads.rows().get(0).key() == slot);
     assertThat(facts.areas()).allMatch(area -> area.backlogs() == 2);
     assertThat(isEnoughFor(Specs.LOAD.toMillis())).isTrue();
+  }
+
+  @Test
+  void soIsOneUnderLoad() {
+    sharded = false;
+    start(1, CopyKind.MEMBER, false);
+    transfer(100_000);
+    long slot = Streams.slotKey(Streams.id(0, 9), 0, 8);
+    long hidden = store.commit(Map.of(slot, "0 2 1 1".getBytes(US_ASCII)));
+    transfer(100_000);
+    store.misread = (copy, key, asked) -> key == slot ? Math.min(asked, hidden - 1) : asked;
+    run(1000);
+    store.misread = MisreadStore.NONE;
+    run(3000);
+
+    assertThat(found).isNotEmpty().allMatch(reads -> reads.rows().get(0).key() == slot);
   }
 
   @Test
@@ -938,18 +982,17 @@ class ReadersTest {
   }
 
   @Test
-  void behindASlowLinkACommitThatIsHiddenForLongerThanTheReportedTimeIsCaught() {
+  void aHiddenCommitIsCaughtBehindASlowLink() {
     sharded = false;
     start(1, CopyKind.MEMBER, false);
     store.slowness = Duration.ofMillis(400);
     run(4000);
-    long reported = unreadOf("replica-1");
-    assertThat(reported).isLessThan(2500);
+    assertThat(unreadOf("replica-1")).isLessThan(2500);
 
     for (int strike = 0; strike < 8; strike++) {
       found.clear();
       run(world.random().nextInt(800));
-      hideAReceipt(reported);
+      hideAReceipt(1000);
       run(4000);
       assertThat(found).as("the hidden commit").isNotEmpty();
     }

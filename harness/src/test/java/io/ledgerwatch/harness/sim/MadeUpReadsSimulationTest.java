@@ -3,9 +3,12 @@ package io.ledgerwatch.harness.sim;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.ForwardingSnapshot;
 import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.LatestRows;
 import io.ledgerwatch.api.Longs;
 import io.ledgerwatch.api.Promise;
@@ -17,12 +20,17 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.engine.Broken;
 import io.ledgerwatch.harness.sim.engine.SimNode;
+import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.harness.sim.schedule.RunSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.store.Mode;
+import io.ledgerwatch.harness.sim.store.SimCopy;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -67,6 +75,56 @@ class MadeUpReadsSimulationTest {
   }
 
   @Test
+  void evenIfItsWorkerThenStandsStillForLongerThanTheAuditKeepsHistoryUnasked() {
+    Schedules.requireAllHold(
+        3,
+        seed ->
+            new ToldOnce(seed) {
+              @Override
+              public void plan() {
+                underLoad(3000, 3001, () -> lying = true);
+                underLoad(3700, 3701, () -> spec.workerNodes().forEach(this::standStill));
+              }
+
+              private void standStill(String name) {
+                SimNode node = world.node(name);
+                node.pause();
+                world.after(18_000 * World.MILLISECOND, node::resume);
+              }
+            });
+  }
+
+  @Test
+  void aSingleOneBarsAPassIfNoTokenWouldTellOfAFailover() {
+    Schedules.requireAllHold(
+        3,
+        seed ->
+            new ToldOnce(seed) {
+              @Override
+              public Store connect(SimNode node) {
+                return new ForwardingStore(super.connect(node)) {
+                  @Override
+                  public CompletableFuture<CopyState> state(String copy) {
+                    return CompletableFuture.completedFuture(CopyState.UNKNOWN);
+                  }
+                };
+              }
+
+              @Override
+              public void judge(RunState report) {
+                assertThat(report.ending().verdict()).isNotEqualTo(Verdict.PASS);
+              }
+            });
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1500, 7000})
+  void aFreshReadMayNotGiveTheBalancesOfSomeSecondsAgo(long millis) {
+    Schedules.requireAllHold(
+        2, Schedules.where(seed -> new Outdated(seed, millis), one -> one.modes.size() == 1));
+  }
+
+  @Test
   void oneThatMayBeStaleBarsAPass() {
     Schedules.requireAllHold(
         2,
@@ -75,10 +133,7 @@ class MadeUpReadsSimulationTest {
               /** The account may have had that balance before the history that is left. */
               @Override
               public void judge(RunState report) {
-                assertThat(report.findings()).isEmpty();
-                assertThat(report.ending().reasons())
-                    .extracting(Reason::code)
-                    .containsExactly(ReasonCode.UNSETTLED_READ);
+                requireUnsettled(report);
               }
             });
   }
@@ -91,10 +146,7 @@ class MadeUpReadsSimulationTest {
             new WithoutTheFirstHistory(seed, MadeUpReadsSimulationTest::tooHigh) {
               @Override
               public void judge(RunState report) {
-                assertThat(report.findings()).isEmpty();
-                assertThat(report.ending().reasons())
-                    .extracting(Reason::code)
-                    .containsExactly(ReasonCode.UNSETTLED_READ);
+                requireUnsettled(report);
               }
             });
   }
@@ -108,6 +160,26 @@ class MadeUpReadsSimulationTest {
               @Override
               public void judge(RunState report) {
                 requirePass(report);
+              }
+            });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ifNoMemberHasHistoryTheirPastIsSearched(boolean lies) {
+    Schedules.requireAllHold(
+        4,
+        seed ->
+            new Lying(
+                seed, Told.IN_FRESH_READS, (key, value) -> lies ? tooHigh(key, value) : value) {
+              {
+                modes.removeAll(List.of(Mode.NO_OLD_READS, Mode.DOWNSTREAM));
+                modes.add(Mode.NO_HISTORY);
+              }
+
+              @Override
+              public void judge(RunState report) {
+                assertThat(report.ending().verdict() == Verdict.PASS).isEqualTo(!lies);
               }
             });
   }
@@ -136,36 +208,30 @@ class MadeUpReadsSimulationTest {
         18);
   }
 
-  @Test
-  void aMadeUpBalanceIsFoundThoughTheLeadAuditorDiesBeforeItHasJudgedIt() {
-    Schedules.requireStillHold(
-        seed ->
-            new Lying(seed, Told.IN_FRESH_READS, MadeUpReadsSimulationTest::tooHigh) {
-              @Override
-              public void plan() {
-                underLoad(5000, 5001, () -> lying = true);
-                underLoad(5600, 5601, () -> lying = false);
-                underLoad(7000, 7001, () -> leader().ifPresent(name -> world.node(name).kill()));
-              }
-            },
-        1,
-        2,
-        3);
-  }
-
-  @Test
-  void aBalanceThatIsMadeUpForTwoSecondsIsFoundThoughTheAuditorsHurryAndTheirLeaderDies() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMadeUpBalanceIsFoundThoughTheLeadAuditorDiesBeforeItHasJudgedIt(boolean hurry) {
     Schedules.requireAllHold(
         12,
-        seed ->
-            new Lying(seed, Told.IN_FRESH_READS, MadeUpReadsSimulationTest::tooHigh) {
-              @Override
-              public void plan() {
-                underLoad(5000, 5001, () -> lying = true);
-                underLoad(6900, 6901, () -> lying = false);
-                underLoad(7000, 7001, () -> leader().ifPresent(name -> world.node(name).kill()));
-              }
-            }.hurrying());
+        seed -> {
+          Lying schedule =
+              new Lying(seed, Told.IN_FRESH_READS, MadeUpReadsSimulationTest::tooHigh) {
+                @Override
+                public void plan() {
+                  underLoad(5000, 5001, () -> lying = true);
+                  underLoad(5600, 5601, () -> lying = false);
+                  underLoad(7000, 7001, () -> leader().ifPresent(name -> world.node(name).kill()));
+                }
+              };
+          return hurry ? schedule.hurrying() : schedule;
+        });
+  }
+
+  private static void requireUnsettled(RunState report) {
+    assertThat(report.findings()).isEmpty();
+    assertThat(report.ending().reasons())
+        .extracting(Reason::code)
+        .containsExactly(ReasonCode.UNSETTLED_READ);
   }
 
   private static void playWithWrongBalances(Told where) {
@@ -212,6 +278,65 @@ class MadeUpReadsSimulationTest {
               Text.isAccount(key) && !told.getAndSet(true)
                   ? "" + (Long.parseLong(value) + 777)
                   : value);
+    }
+  }
+
+  /** Six reads on which transfers are built have old balances. No read-back has. */
+  private static final class Outdated extends RunSchedule {
+    private final long millis;
+    private long position;
+    private int left;
+
+    Outdated(long seed, long millis) {
+      super(
+          seed, false, drawn -> Specs.of(new Bank(seed, 200, 20_000_000, 0, 5000), 2, 30, 1, 1, 3));
+      this.millis = millis;
+      troubled = false;
+      modes.add(Mode.NO_OLD_READS);
+    }
+
+    @Override
+    public void plan() {
+      underLoad(7400 - millis, 7401 - millis, () -> position = cluster.copy("primary").newest());
+      underLoad(7400, 7401, () -> left = 6);
+    }
+
+    @Override
+    public Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public Set<Promise> promises() {
+          return Set.of(Promise.FRESH_READS);
+        }
+
+        @Override
+        public CompletableFuture<LatestRows> readLatest(long[] keys) {
+          return super.readLatest(keys).thenApply(right -> outdated(keys, right));
+        }
+      };
+    }
+
+    private LatestRows outdated(long[] keys, LatestRows right) {
+      SimCopy primary = cluster.copy("primary");
+      boolean lies = Text.isAccount(keys[0]) && keys.length > 1 && left > 0;
+      boolean lied = false;
+      LatestRows rows = new LatestRows(keys.length);
+      for (int i = 0; i < keys.length; i++) {
+        Changes past = primary.changes(KeyRange.single(keys[i]), position, primary.newest());
+        boolean old = lies && Text.isAccount(keys[i]) && past.size() > 0;
+        lied |= old;
+        rows.add(
+            old ? past.before().get(0) : right.values().get(i),
+            old ? -1 : right.stamps().get(i),
+            0);
+      }
+      left -= lied ? 1 : 0;
+      return rows;
+    }
+
+    @Override
+    public void judge(RunState report) {
+      assertThat(report.findings()).extracting(Finding::kind).containsOnly("wrong-read");
     }
   }
 

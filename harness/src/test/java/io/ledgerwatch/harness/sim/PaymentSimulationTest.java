@@ -82,7 +82,8 @@ class PaymentSimulationTest {
       value = "two strikes of one flaw that look different are not grouped",
       failsWith = "not one entry")
   void aFlawThatShowsAsTwoKindsAtSharedPositionsIsOneEntry() {
-    Schedules.requireStillHold(seed -> ((RunSchedule) flawed().apply(seed)).hurrying(), 19);
+    Schedules.requireStillHold(
+        seed -> ((RunSchedule) flawed().apply(seed)).hurrying(), 19, 1081, 1585, 6955);
   }
 
   @Test

@@ -9,18 +9,27 @@ import io.ledgerwatch.harness.sim.schedule.BugSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Plant;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Test;
 
 /** On a store with no history, a follower reorders commits while the first member is away. */
 class ReorderingFollowerSimulationTest {
   @Test
   void aLaterBadCommitMayGoByACopysOwnNumberIfItIsNotCalledFirst() {
-    Schedules.requireStillHold(Reorders::new, 40_018);
+    Queue<String> summaries = new ConcurrentLinkedQueue<>();
+    Schedules.requireStillHold(seed -> new Reorders(seed, summaries), 40_018, 40_196, 41_006);
+
+    // Now and then the first member has shown that commit before it goes, and names it.
+    assertThat(summaries).anyMatch(summary -> summary.contains("'s own."));
   }
 
   private static final class Reorders extends BugSchedule {
-    Reorders(long seed) {
+    private final Queue<String> summaries;
+
+    Reorders(long seed, Queue<String> summaries) {
       super(seed);
+      this.summaries = summaries;
       troubled = false;
       reading = false;
     }
@@ -42,7 +51,7 @@ class ReorderingFollowerSimulationTest {
     public void judge(RunState report) {
       super.judge(report);
       Finding entry = report.findings().get(0);
-      assertThat(entry.summary()).contains("'s own.");
+      summaries.add(entry.summary());
       assertThat(entry.firstProven()).isFalse();
     }
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.CopyKind;
+import io.ledgerwatch.api.CopyState;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.audit.WrongReads;
@@ -13,6 +14,9 @@ import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.reads.MemoryBook;
 import io.ledgerwatch.harness.reads.MisreadStore;
+import io.ledgerwatch.harness.reads.Suspicion;
+import io.ledgerwatch.harness.reads.SuspicionBook;
+import io.ledgerwatch.harness.reads.Suspicions;
 import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.SimReplyDisk;
 import io.ledgerwatch.harness.sim.engine.Specs;
@@ -20,6 +24,7 @@ import io.ledgerwatch.harness.sim.engine.World;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +38,7 @@ class WorkerReadsTest {
   private final World world = new World(1);
   private final MisreadStore store = new MisreadStore(world, BANK);
   private final MemoryBook book = new MemoryBook();
+  private final SuspicionBook own = book.open("worker-1");
   private Workers workers;
 
   private void start() {
@@ -45,7 +51,7 @@ class WorkerReadsTest {
             store.connect(node),
             new MemoryLog(node),
             new SimReplyDisk(),
-            book.open("worker-1"));
+            own);
     node.every(
         Duration.ofMillis(200), () -> workers.direct(new Load.Order(Load.Mode.RUN, SPEC.rate())));
     run(1000);
@@ -114,6 +120,29 @@ class WorkerReadsTest {
     assertFound(How.SECOND_READ, "primary");
   }
 
+  @Test
+  void soMustASingleBalanceOnWhichNothingCommits() {
+    store.state = new CopyState("first", "tail", "", 0);
+    start();
+    Map<String, String> tails = Map.of("primary", "tail", "replica-1", "tail");
+    own.hear(Suspicions.NONE, new SuspicionBook.Moment(1, 1, tails));
+    run(1000);
+    long hottest = new Workload(BANK).accountOfRank(0);
+    store.misreadLatest =
+        (copy, key, asked) -> {
+          if (key != hottest) {
+            return asked;
+          }
+          store.misreadLatest = MisreadStore.NONE;
+          return 1;
+        };
+    run(1000);
+
+    assertThat(book.saved().open())
+        .extracting(one -> ((Suspicion.OfARead) one.stage()).read().key())
+        .containsExactly(hottest);
+  }
+
   private void startWithNoPast() {
     store.kind = new CopyKind(CopyKind.History.SHARED, false, true, false);
     start();
@@ -144,6 +173,47 @@ class WorkerReadsTest {
     hideACommit();
 
     assertThat(book.proven().isEmpty()).isEqualTo(legal);
+  }
+
+  @Test
+  void norMayOneThatIsTwentySecondsBehind() {
+    startWithNoPast();
+    long stopped = store.newest();
+    misreadReplica((copy, key, asked) -> stopped, 20_000);
+    long hidden = stopped + 500;
+    misreadReplica(
+        (copy, key, asked) ->
+            Arrays.equals(store.at(key, hidden + 1500), store.at(key, hidden))
+                    && !Arrays.equals(store.at(key, hidden), store.at(key, hidden - 1))
+                ? hidden - 1
+                : hidden + 1500,
+        400);
+    misreadReplica((copy, key, asked) -> hidden + 1500, 500);
+
+    assertFound(How.ORDER, "replica-1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 400, 600, 800})
+  void norMayOneBehindASlowLinkForASecond(int startMillis) {
+    store.slowness = Duration.ofMillis(400);
+    startWithNoPast();
+    run(6000 + startMillis);
+    long hidden = store.newest() + 1;
+    world.runUntil(() -> store.newest() >= hidden, Duration.ofSeconds(5));
+    long[] end = {Long.MAX_VALUE};
+    misreadReplica(
+        (copy, key, asked) ->
+            asked >= hidden
+                    && asked <= end[0]
+                    && Arrays.equals(store.at(key, asked), store.at(key, hidden))
+                ? hidden - 1
+                : asked,
+        1000);
+    end[0] = store.newest();
+    run(4000);
+
+    assertFound(How.ORDER, "replica-1");
   }
 
   private void hideACommit() {

@@ -156,14 +156,8 @@ public final class Scope {
   }
 
   private static String leftOut(ReadCounts.LeftOut balances) {
-    return "%s of the balances that workers were given; %s"
-        .formatted(
-            Words.count(balances.count()),
-            balances.longestMillis() == 0
-                ? "the others were judged"
-                : "all those of one node for at most "
-                    + Words.count(balances.longestMillis())
-                    + " ms");
+    return "%s of the balances that workers were given, whose position the store did not name or no longer had"
+        .formatted(Words.count(balances.count()));
   }
 
   private static String checks(Report report) {

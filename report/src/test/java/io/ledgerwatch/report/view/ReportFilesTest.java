@@ -191,7 +191,7 @@ class ReportFilesTest {
     assertThat(page().select("h1").text()).contains("The first bad commit is 0/ff");
     assertThat(page().select(".scope").text())
         .contains("known as <m1>", "at most 60 ms on primary, 80 ms on replica-1")
-        .contains("12 of the balances that workers were given", "for at most 900 ms");
+        .contains("12 of the balances that workers were given");
     assertThat(json().at("/reads/unread_millis_by_copy/replica-1").asLong()).isEqualTo(80);
     assertThat(Report.read(dir)).isEqualTo(run.latest);
   }
