@@ -53,7 +53,7 @@ final class GroupKeeper {
     poll = new Poll(network, loop);
     lister = new Lister(spec, number, poll);
     outcomes = new OutcomeReader(lister, poll);
-    records = new RecordReader(lister, poll);
+    records = new RecordReader(lister, poll, loop);
     closer = new Closer(lister.nodes(), poll, loop, settler);
   }
 

@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.log.reader;
 import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Codec;
 import io.ledgerwatch.harness.log.format.Cursor;
@@ -12,6 +13,7 @@ import io.ledgerwatch.harness.log.protocol.Poll;
 import io.ledgerwatch.harness.log.search.IntentLogAnswers;
 import io.ledgerwatch.harness.log.search.LossSearch;
 import io.ledgerwatch.wire.In;
+import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Out;
 import java.time.Duration;
@@ -21,12 +23,14 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has one group's holders search their records, in memory and on disk, and joins what they find.
@@ -34,6 +38,12 @@ import java.util.stream.Stream;
 final class RecordReader {
   /** The third node may have records that the others passed over, so it is worth a wait. */
   private static final Duration GRACE = Duration.ofMillis(100);
+
+  /** The last count is final, so a node that is away gets this long, once, to make it exact. */
+  private static final long FOR_A_NODE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final Duration BETWEEN_COUNTS = Duration.ofMillis(500);
+  private static final int NODES = 3;
 
   /** One call carries about so many slots. */
   private static final int CALL_SLOTS = 4_000_000;
@@ -46,7 +56,11 @@ final class RecordReader {
   private final Lister lister;
   private final Poll poll;
 
-  RecordReader(Lister lister, Poll poll) {
+  private final Loop loop;
+  private @Nullable Long waitingSince;
+
+  RecordReader(Lister lister, Poll poll, Loop loop) {
+    this.loop = loop;
     this.lister = lister;
     this.poll = poll;
   }
@@ -84,8 +98,22 @@ final class RecordReader {
                             Poll.all(
                                 inCalls(reached, due, bySlot).stream()
                                     .map(asked -> lost(asked, view, holders.keySet()))
-                                    .toList())))
-        .thenApply(LossSearch::sum);
+                                    .toList()))
+                    .thenApply(LossSearch::sum)
+                    .thenCompose(
+                        loss ->
+                            loss.exact() || !awaitsANode(view)
+                                ? CompletableFuture.completedFuture(loss)
+                                : Futures.after(loop, BETWEEN_COUNTS)
+                                    .thenCompose(later -> lost(reached, due, bySlot))));
+  }
+
+  private boolean awaitsANode(GroupView view) {
+    if (view.openStreams() > 0 || view.listings().size() >= NODES) {
+      return false;
+    }
+    waitingSince = Objects.requireNonNullElse(waitingSince, loop.nanoTime());
+    return loop.nanoTime() - waitingSince < FOR_A_NODE_NANOS;
   }
 
   private CompletableFuture<IntentLogReader.Loss> lost(
