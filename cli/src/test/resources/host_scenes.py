@@ -36,11 +36,12 @@ esac
 """
 
 
-def keep_calling(member, caller=None, address=None):
+def keep_calling(member, caller=None):
     """A firewall's fault counts only once it has met a packet."""
-    call = f"timeout 0.2 bash -c ': </dev/tcp/{address or member.address}/{PORT}'"
+    call = f'IO::Socket::IP->new(PeerAddr => "{member.endpoint}", Timeout => 0.2)'
+    nap = "select undef, undef, undef, 0.1"
     on = f"on {caller.number}" if caller else ""
-    background(f'{on} sh -c "while sleep 0.2; do {call}; done"')
+    background(f"{on} perl -MIO::Socket::IP -e 'while (1) {{ {call}; {nap} }}'")
 
 
 def cut_at_each_act(member, step, undo, peer):
@@ -52,7 +53,7 @@ def cut_at_each_act(member, step, undo, peer):
         count.write_text("")
         cut.unlink(missing_ok=True)
         begun.touch() if counts_at_once else begun.unlink(missing_ok=True)
-        member.step(name, 0, -signal.SIGKILL, hook=hook % at, peers=peer.endpoint)
+        member.step(name, 0, NO_TRAFFIC, -signal.SIGKILL, hook=hook % at, peers=peer.endpoint)
         return cut.exists()
 
     # The acts up to the lease are the same for every fault.
@@ -72,7 +73,7 @@ def cut_at_each_act(member, step, undo, peer):
         if not was_cut:
             break
         member.stock()
-        member.step(step, peers=peer.endpoint)
+        member.step(step, 0, NO_TRAFFIC, peers=peer.endpoint)
 
 
 def each_step_is_cut_at_each_act():
