@@ -1,6 +1,7 @@
 package io.ledgerwatch.mariadb;
 
 import io.ledgerwatch.mariadb.server.Database;
+import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -59,7 +60,7 @@ record Catalog(Database database) {
   List<Entry> entries(Connection connection) throws SQLException {
     return all(
         connection,
-        OBJECTS,
+        OBJECTS.stream().map(MariaServer.IN_UTC::concat).toList(),
         row ->
             new Entry(
                 new Item(row.getString(1), row.getString(2)),

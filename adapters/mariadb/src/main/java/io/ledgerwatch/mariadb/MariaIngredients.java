@@ -119,7 +119,11 @@ record MariaIngredients(Product product, Function<StoreSettings, Arrangement> ar
         return sessions.run(
             ingredient.name(),
             member,
-            () -> cluster.servers().get(member).connections(LIMIT, setUp.toArray(String[]::new)),
+            () ->
+                cluster
+                    .servers()
+                    .get(member)
+                    .forTransactions(LIMIT, IngredientSessions.IDLE_LIMIT, setUp),
             connection -> run(connection, ingredient));
       } catch (StoreException e) {
         if (Connections.state(e).startsWith("08")) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.ledgerwatch.api.CopyState;
+import io.ledgerwatch.api.Ingredient;
+import io.ledgerwatch.api.IngredientSupport;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Snapshots;
@@ -14,11 +16,14 @@ import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.BlockingStore;
+import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.mariadb.binlog.Binlog;
 import io.ledgerwatch.mariadb.binlog.BinlogEvent;
 import io.ledgerwatch.mariadb.cluster.TendedCluster;
 import io.ledgerwatch.mariadb.replica.GtidSet;
+import io.ledgerwatch.mariadb.server.MariaServer;
 import io.ledgerwatch.mariadb.server.Product;
+import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.testing.Link;
 import java.io.IOException;
@@ -32,6 +37,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -96,6 +102,87 @@ abstract class ReplicatedServers {
   void release() {
     store.close();
     adapter.release(settings);
+  }
+
+  @Test
+  void aLedgersSessionHasTheServersTimeZoneAndCountsOnlyChangedRows() {
+    MariaServer server =
+        MariaServer.all(product, settings.withOptions(Map.of("setup", "/bank.sql"))).get(0);
+    sql(0, "SET GLOBAL time_zone = '+13:00'");
+    try {
+      Optional<String> seen =
+          server
+              .as(cluster.admin(0).login())
+              .once(
+                  LIMIT,
+                  on -> {
+                    Sql.execute(on, "UPDATE ledgerwatch.account SET balance = 100 WHERE id = 3");
+                    return Sql.text(on, "SELECT concat(row_count(), ' ', @@time_zone)");
+                  });
+      assertThat(seen).contains("0 +13:00");
+    } finally {
+      sql(0, "SET GLOBAL time_zone = DEFAULT");
+    }
+  }
+
+  @Test
+  void aQueryThatIsGivenUpKillsNoSessionOfTheServerToWhichItsAddressHasMoved() throws Exception {
+    MariaServer first = cluster.admin(1);
+    MariaServer second = cluster.admin(2);
+    try (Link link = new Link(first.endpoint().toString())) {
+      MariaServer moving =
+          MariaServer.all(product, settings.at(List.of(link.endpoint()))).get(0).as(first.login());
+      try (Connections connections = moving.connections(LIMIT)) {
+        Connection busy = connections.take();
+        link.leadTo(second.endpoint().toString());
+        String kills = "SHOW GLOBAL STATUS LIKE 'Com_kill'";
+        Connections.Work<List<String>> count = on -> Sql.list(on, row -> row.getString(2), kills);
+        List<String> before = second.once(LIMIT, count);
+
+        giveUp(busy, first, "SELECT sleep(50)");
+
+        assertThat(second.once(LIMIT, count)).isEqualTo(before);
+      }
+    }
+  }
+
+  @Test
+  void aQueryThatIsGivenUpEndsOnItsOwnServer() {
+    MariaServer server = cluster.admin(1);
+    String endless = "SELECT benchmark(100000000000, sha2('a', 256))";
+    try (Connections connections = server.connections(LIMIT)) {
+      giveUp(connections.take(), server, endless);
+    }
+    awaitSessions(server, endless, 0);
+  }
+
+  @Test
+  void theServerEndsAJobsTransactionThatStaysIdle() {
+    String failsWithNoLimit =
+        "SET @@autocommit = if(%s BETWEEN 1 AND 30, 1, -1)"
+            .formatted(product.either("@@idle_transaction_timeout", "@@wait_timeout"));
+    try (IngredientSupport.Session jobs = adapter.ingredients().orElseThrow().open(settings)) {
+      assertThat(
+              jobs.apply(new Ingredient("job", Ingredient.Kind.UPKEEP, List.of(failsWithNoLimit))))
+          .isTrue();
+    }
+  }
+
+  private static void giveUp(Connection connection, MariaServer server, String query) {
+    try (Pool threads = new Pool("query", 1, LIMIT)) {
+      CompletableFuture<Optional<String>> answer = threads.call(() -> Sql.text(connection, query));
+      awaitSessions(server, query, 1);
+      Connections.abort(connection);
+      assertThatThrownBy(answer::join).hasCauseInstanceOf(StoreException.class);
+    }
+  }
+
+  private static void awaitSessions(MariaServer server, String query, int expected) {
+    String sessions = "SELECT id FROM information_schema.processlist WHERE info = ?";
+    long deadline = System.nanoTime() + LIMIT.toNanos();
+    while (server.once(LIMIT, on -> Sql.list(on, row -> 1, sessions, query)).size() != expected) {
+      assertThat(System.nanoTime() - deadline).as("sessions that run " + query).isNegative();
+    }
   }
 
   @ParameterizedTest

@@ -127,7 +127,10 @@ final class PostgresIngredients implements IngredientSupport {
       IngredientSql sql = sql(layout);
       PostgresServer.limit(connection, PostgresServer.SLOW);
       // A job that waits for a lock holds up every transfer that comes after it.
-      Sql.execute(connection, "SET lock_timeout = '1s'");
+      Sql.execute(
+          connection,
+          "SET lock_timeout = '1s'; SET idle_in_transaction_session_timeout = "
+              + IngredientSessions.IDLE_LIMIT.toMillis());
       if (ingredient.kind() != Ingredient.Kind.SPELLING
           && ingredient.kind() != Ingredient.Kind.STATEMENT) {
         return sql.run(connection, ingredient);

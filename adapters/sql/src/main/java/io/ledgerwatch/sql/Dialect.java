@@ -3,7 +3,6 @@ package io.ledgerwatch.sql;
 import io.ledgerwatch.api.Rows;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Optional;
@@ -90,6 +89,11 @@ public interface Dialect {
   /** Starts a read-only transaction and takes its snapshot at once, by SQL statements. */
   void beginSnapshot(Connection connection) throws SQLException;
 
+  /** Ends that transaction in the way in which it was begun. */
+  default void endSnapshot(Connection connection) throws SQLException {
+    Sql.execute(connection, "ROLLBACK");
+  }
+
   /** How the plan's checks are run in such a transaction. */
   SqlChecks checks();
 
@@ -130,11 +134,7 @@ public interface Dialect {
     try (PreparedStatement query = connection.prepareStatement(select)) {
       query.setLong(1, first);
       query.setLong(2, last);
-      try (ResultSet row = query.executeQuery()) {
-        while (row.next()) {
-          rows.add(table.key(row.getLong(1)), table.read(row.getString(2)));
-        }
-      }
+      Sql.rows(query, row -> rows.add(table.key(row.getLong(1)), table.read(row.getString(2))));
     }
     return rows;
   }

@@ -2,6 +2,7 @@ package io.ledgerwatch.sql;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +14,9 @@ import java.util.function.Supplier;
  * so that what one sets does not reach another. Thread-safe.
  */
 public final class IngredientSessions implements AutoCloseable {
+  /** The server must end a job's transaction after this, or a stopped launcher would keep it. */
+  public static final Duration IDLE_LIMIT = Duration.ofSeconds(20);
+
   private final Set<Connection> busy = ConcurrentHashMap.newKeySet();
   private final Map<List<Object>, Connections> sessions = new ConcurrentHashMap<>();
 

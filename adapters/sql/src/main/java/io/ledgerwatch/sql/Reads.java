@@ -7,7 +7,6 @@ import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.Rows;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -164,13 +163,14 @@ public record Reads(Dialect dialect) {
   private void collect(
       Connection connection, SqlTable table, PreparedStatement query, Map<Long, byte[]> into)
       throws SQLException {
-    try (query;
-        ResultSet rows = query.executeQuery()) {
-      while (rows.next()) {
-        long id = rows.getLong(1);
-        long key = rows.wasNull() ? table.keyWithoutId() : table.key(id);
-        into.merge(key, table.read(rows.getString(2)), Reads::both);
-      }
+    try (query) {
+      Sql.rows(
+          query,
+          row -> {
+            long id = row.getLong(1);
+            long key = row.wasNull() ? table.keyWithoutId() : table.key(id);
+            into.merge(key, table.read(row.getString(2)), Reads::both);
+          });
     } catch (SQLException e) {
       if (!dialect.lacksTable(connection, e)) {
         throw e;

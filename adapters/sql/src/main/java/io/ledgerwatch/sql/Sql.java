@@ -28,8 +28,8 @@ public final class Sql {
   }
 
   /**
-   * Limits how long the server may be silent, and gives the former limit. A driver that lacks this
-   * optional part of JDBC waits until the server answers, or until a limit of its own is reached.
+   * Limits how long the server may be silent, and gives the former limit. A driver may lack this
+   * optional part of JDBC, which a {@link TimedConnection} makes up for.
    */
   public static int limit(Connection connection, int millis) throws SQLException {
     try {
@@ -104,11 +104,7 @@ public final class Sql {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       bind(statement, parameters);
       List<T> items = new ArrayList<>();
-      try (ResultSet rows = statement.executeQuery()) {
-        while (rows.next()) {
-          items.add(reader.read(rows));
-        }
-      }
+      rows(statement, row -> items.add(reader.read(row)));
       return items;
     }
   }
@@ -121,11 +117,14 @@ public final class Sql {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       bind(statement, parameters);
       statement.setFetchSize(FETCH_ROWS);
-      try (ResultSet rows = statement.executeQuery()) {
-        while (rows.next()) {
-          sink.take(rows);
-        }
-      }
+      rows(statement, sink);
+    }
+  }
+
+  /** Runs a query whose parameters are set, and hands on all its rows. */
+  public static void rows(PreparedStatement query, RowSink sink) throws SQLException {
+    try (ResultSet rows = query.executeQuery()) {
+      TimedConnection.drain(rows, sink);
     }
   }
 

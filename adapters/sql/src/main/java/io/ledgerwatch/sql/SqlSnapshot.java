@@ -158,7 +158,7 @@ public final class SqlSnapshot implements Snapshots.Snapshot {
             () -> {
               use(
                   connection -> {
-                    Sql.execute(connection, "ROLLBACK");
+                    reads.dialect().endSnapshot(connection);
                     return true;
                   });
               end(true);

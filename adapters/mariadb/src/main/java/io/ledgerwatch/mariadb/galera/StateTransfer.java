@@ -20,7 +20,8 @@ final class StateTransfer {
 
   /** InnoDB gives the time at which a table's definition was last written, or changed hands. */
   private static final String WRITTEN =
-      "SELECT min(UNIX_TIMESTAMP(create_time)) FROM information_schema.tables"
+      MariaServer.IN_UTC
+          + "SELECT min(UNIX_TIMESTAMP(create_time)) FROM information_schema.tables"
           + " WHERE table_schema = ? AND engine = 'InnoDB'";
 
   private final Database database;

@@ -19,8 +19,6 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.mariadb.jdbc.Configuration;
-import org.mariadb.jdbc.Driver;
 
 /**
  * Where one server is, and how to log in to it.
@@ -40,7 +38,8 @@ public record MariaServer(
   /**
    * Undoes each default of a server's that would cut an answer short, refuse or end a statement or
    * a session, or change what a statement means. What is in a comment runs only on a release that
-   * is supported, so that another can be refused by its name.
+   * is supported, so that another can be refused by its name. The time zone stays the server's own,
+   * because a replica works out generated columns again in that zone.
    */
   public static final List<String> SESSION =
       List.of(
@@ -49,7 +48,7 @@ public record MariaServer(
         sql_select_limit = 18446744073709551615, max_join_size = 18446744073709551615,
         sql_big_selects = ON, sql_safe_updates = OFF, completion_type = NO_CHAIN,
         unique_checks = ON, foreign_key_checks = ON, group_concat_max_len = 1048576,
-        time_zone = '+00:00', lc_messages = 'en_US', wait_timeout = 28800, net_read_timeout = 30,
+        lc_messages = 'en_US', wait_timeout = 28800, net_read_timeout = 30,
         net_write_timeout = 60, lock_wait_timeout = 86400, innodb_lock_wait_timeout = 50
         /*M!101100 , max_statement_time = 0, query_cache_type = OFF,
         idle_transaction_timeout = 0, idle_readonly_transaction_timeout = 0,
@@ -58,6 +57,12 @@ public record MariaServer(
         /*!80026 , max_execution_time = 0, sql_buffer_result = OFF */"""
               .formatted(SQL_MODE),
           "SET SESSION TRANSACTION READ WRITE");
+
+  /**
+   * Goes before a query for the {@code unix_timestamp} of an object's creation. MariaDB gives that
+   * as a local time, which is ambiguous in the hour that the end of summer time repeats.
+   */
+  public static final String IN_UTC = "/*M! SET STATEMENT time_zone = '+00:00' FOR */ ";
 
   /** It needs no table, so a node that is not ready answers too. */
   private static final String WHO =
@@ -198,6 +203,9 @@ public record MariaServer(
     properties.setProperty("socketTimeout", Long.toString(limit.toMillis()));
     properties.setProperty("allowMultiQueries", Boolean.toString(options.oneString()));
     properties.setProperty("allowLocalInfile", "false");
+    // A user's routines must get the server's own ROW_COUNT(), which counts only changed rows.
+    properties.setProperty(
+        "useAffectedRows", Boolean.toString(options.all().text("setup").isPresent()));
     // Without TLS, MySQL's default login sends the password under a key that the server gives.
     properties.setProperty("allowPublicKeyRetrieval", Boolean.toString(mayStreamInClear()));
     if (tls.isPresent()) {
@@ -215,7 +223,7 @@ public record MariaServer(
 
   private Connection dial(Properties properties) throws SQLException {
     try {
-      return Driver.connect(Configuration.parse("jdbc:mariadb://" + endpoint + "/", properties));
+      return OwnSession.open("jdbc:mariadb://" + endpoint + "/", properties);
     } catch (SQLException e) {
       throw new SQLException(withoutUser(e), e.getSQLState(), e.getErrorCode());
     }

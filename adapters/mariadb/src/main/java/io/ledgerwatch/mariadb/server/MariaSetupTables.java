@@ -65,9 +65,18 @@ record MariaSetupTables(Database database) implements SetupTables {
         "SELECT " + String.join(", ", columns) + " FROM " + table.quoted());
   }
 
-  /** The server prints only six digits of a float, and all of a double. */
+  /**
+   * The server prints only six digits of a float, and all of a double. It prints a timestamp in its
+   * own time zone, which members need not share.
+   */
   private String asBytes(String column, String type) {
-    return "cast(%s%s AS binary)"
-        .formatted(database.identifier(column), type.equals("float") ? " + 0e0" : "");
+    String name = database.identifier(column);
+    String value =
+        switch (type) {
+          case "float" -> name + " + 0e0";
+          case "timestamp" -> "if(%s = 0, 0, unix_timestamp(%1$s))".formatted(name);
+          default -> name;
+        };
+    return "cast(" + value + " AS binary)";
   }
 }
