@@ -1,15 +1,14 @@
 package io.ledgerwatch.mariadb.server;
 
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.TimedSockets;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.Socket;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.Executor;
-import javax.net.SocketFactory;
 import org.mariadb.jdbc.Configuration;
 import org.mariadb.jdbc.client.impl.StandardClient;
 import org.mariadb.jdbc.client.util.ClosableLock;
@@ -84,33 +83,13 @@ final class OwnSession extends org.mariadb.jdbc.Connection {
     return socket.isClosed() || super.isClosed();
   }
 
-  /** The driver makes one of these by its name, and asks it only for a socket with no address. */
-  public static final class Sockets extends SocketFactory {
+  /** The driver makes one of these by its name. */
+  public static final class Sockets extends TimedSockets {
     @Override
     public Socket createSocket() {
-      Socket socket = new Socket();
+      Socket socket = super.createSocket();
       DIALLED.set(socket);
       return socket;
-    }
-
-    @Override
-    public Socket createSocket(String host, int port) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Socket createSocket(String host, int port, InetAddress local, int localPort) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Socket createSocket(InetAddress host, int port) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Socket createSocket(InetAddress host, int port, InetAddress local, int localPort) {
-      throw new UnsupportedOperationException();
     }
   }
 }

@@ -9,6 +9,7 @@ import io.ledgerwatch.api.kit.Options.Login;
 import io.ledgerwatch.jdbc.DialectFile;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.TimedSockets;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLEncoder;
@@ -83,6 +84,7 @@ public final class PostgresServer implements AutoCloseable {
     properties.setProperty("gssEncMode", "disable");
     properties.setProperty("connectTimeout", Long.toString(QUICK.toSeconds()));
     properties.setProperty("socketTimeout", Long.toString(QUICK.toSeconds()));
+    properties.setProperty("socketFactory", TimedSockets.class.getName());
     TlsSockets.configure(options.all(), properties);
     reads = connections("read committed", UNLIMITED);
     writes = connections(options.isolation(), "");
