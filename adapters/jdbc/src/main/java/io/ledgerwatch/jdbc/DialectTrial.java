@@ -2,18 +2,18 @@ package io.ledgerwatch.jdbc;
 
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.Style;
+import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.sql.Connections;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -21,9 +21,11 @@ import java.util.stream.IntStream;
  * sound database look wrong, so it is refused, with everything that is amiss in one message.
  *
  * @param runs the journal as the run will write it
+ * @param countsOnLocks whether transfers have nothing but {@code lock_account} to keep them apart
  */
-record DialectTrial(JdbcServer writer, JournalTables tables, Journal runs) {
+record DialectTrial(JdbcServer writer, JournalTables tables, Journal runs, boolean countsOnLocks) {
   private static final int TURNS = 6;
+  private static final long RIVALS_MILLIS = 1000;
 
   /** Makes the run's tables, leaves them ready for a run, and gives all that is amiss. */
   Set<String> run() {
@@ -50,7 +52,9 @@ record DialectTrial(JdbcServer writer, JournalTables tables, Journal runs) {
           this::requireStillSnapshot);
       tries(
           faults,
-          "a read of " + journal() + " beside an open transaction failed",
+          "a read of "
+              + journal()
+              + " beside an open transaction, for which it must not wait, failed",
           this::requireNoUncommittedRow);
     }
     if (made.containsAll(JournalTables.DATA)
@@ -100,7 +104,46 @@ record DialectTrial(JdbcServer writer, JournalTables tables, Journal runs) {
   }
 
   private void requireLock() {
-    writer.write(JdbcServer.USUAL, connection -> Sql.text(connection, tables.lockAccount(), 0L));
+    writer.write(JdbcServer.USUAL, connection -> tables.lockAccount(connection, 0));
+    if (!countsOnLocks) {
+      return;
+    }
+    String accounts = tables.name(SqlTable.ACCOUNT);
+    writer.write(
+        JdbcServer.USUAL,
+        on -> Sql.update(on, "INSERT INTO " + accounts + " (id, balance) VALUES (0, 0)"));
+    boolean loses = writer.transfers().call(this::losesAnUpdate);
+    writer.write(
+        JdbcServer.USUAL, on -> Sql.update(on, "DELETE FROM " + accounts + " WHERE id = 0"));
+    if (loses) {
+      throw new IllegalArgumentException(
+          "the dialect's lock_account must keep others from changing the account, which the style locking counts on; put this before its query: UPDATE {account} SET balance = balance WHERE id = ?;");
+    }
+  }
+
+  /** Does what a transfer does, while another session tries to change the locked account. */
+  private boolean losesAnUpdate(Connection holder) throws SQLException {
+    String update = "UPDATE " + tables.name(SqlTable.ACCOUNT) + " SET balance = ? WHERE id = 0";
+    holder.setAutoCommit(false);
+    tables.lockAccount(holder, 0);
+    try (Pool rivals = new Pool("rival", 1, JdbcServer.USUAL)) {
+      CompletableFuture<Boolean> rival =
+          rivals
+              .run(() -> writer.write(JdbcServer.USUAL, on -> Sql.update(on, update, 1L)))
+              .handle((done, failure) -> failure == null);
+      try {
+        boolean overtaken =
+            rival.copy().completeOnTimeout(false, RIVALS_MILLIS, TimeUnit.MILLISECONDS).join();
+        Sql.update(holder, update, 2L);
+        holder.commit();
+        return overtaken;
+      } catch (SQLException conflict) {
+        holder.rollback();
+        return false;
+      } finally {
+        rival.join();
+      }
+    }
   }
 
   private void requireLimit() {
@@ -115,7 +158,7 @@ record DialectTrial(JdbcServer writer, JournalTables tables, Journal runs) {
         JdbcServer.USUAL,
         open -> {
           new InsertedJournal(tables, false).insert(open, "uncommitted");
-          boolean seen = writer.transfers().call(this::bodiesAtOnce).contains("uncommitted");
+          boolean seen = writer.transfers().call(this::bodies).contains("uncommitted");
           open.rollback();
           if (seen) {
             throw new IllegalArgumentException(
@@ -146,18 +189,6 @@ record DialectTrial(JdbcServer writer, JournalTables tables, Journal runs) {
           new InsertedJournal(tables, false).insert(connection, body);
           return true;
         });
-  }
-
-  /** A driver may have no limit on a silent server, but it must have one on a statement. */
-  private List<String> bodiesAtOnce(Connection connection) throws SQLException {
-    List<String> bodies = new ArrayList<>();
-    try (Statement query = connection.createStatement()) {
-      query.setQueryTimeout((int) JdbcServer.QUICK.toSeconds());
-      for (ResultSet rows = query.executeQuery("SELECT body FROM " + journal()); rows.next(); ) {
-        bodies.add(rows.getString(1));
-      }
-    }
-    return bodies;
   }
 
   private List<String> bodies(Connection connection) throws SQLException {

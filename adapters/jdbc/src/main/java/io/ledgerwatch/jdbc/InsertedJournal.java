@@ -158,7 +158,7 @@ final class InsertedJournal implements Journal {
     RowImages.decode(line, SqlTable.ACCOUNT.keys()::contains, accounts::add);
     for (RowImages account : accounts) {
       if (account.before() != null) {
-        Sql.text(writer, tables.lockAccount(), Keys.index(account.key()));
+        tables.lockAccount(writer, Keys.index(account.key()));
         return;
       }
     }

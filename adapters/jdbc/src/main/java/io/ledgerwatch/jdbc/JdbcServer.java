@@ -22,6 +22,9 @@ final class JdbcServer implements AutoCloseable {
   /** A dialect lets the server end a writer's idle session, which frees a paused node's locks. */
   private static final Duration WRITERS_KEPT = Duration.ofSeconds(3);
 
+  /** The same goes for a reader's, which frees a paused node's snapshot. */
+  private static final Duration READERS_KEPT = Duration.ofSeconds(15);
+
   private final String endpoint;
   private final DialectFile dialect;
   private final String guardedCommit;
@@ -40,7 +43,9 @@ final class JdbcServer implements AutoCloseable {
     this.dialect = options.gateways() ? dialect.with("identity", "").with("life", "") : dialect;
     this.opener = opener;
     balances = options.balanced().contains(endpoint);
-    reads = connections(Connection.TRANSACTION_READ_COMMITTED, "session", "read_session");
+    reads =
+        connections(Connection.TRANSACTION_READ_COMMITTED, "session", "read_session")
+            .keptFor(READERS_KEPT, System::nanoTime);
     bookkeeping = forWriting(Connection.TRANSACTION_READ_COMMITTED);
     transfers = forWriting(options.isolation());
   }

@@ -118,12 +118,15 @@ public abstract class JournalAdapter implements StoreAdapter {
   @Override
   public List<String> claim(StoreSettings settings, Needs needs) {
     Access given = access(settings);
-
+    new KeptSessions(given).require(settings.endpoints());
+    // That trial commits an account, which a follower would take for the run's.
+    boolean countsOnLocks =
+        settings.style() == Style.LOCKING && !given.options().flag(JournalOptions.FOLLOWED);
     DialectProbe probe = new DialectProbe(settings.endpoints(), given);
     Set<String> faults = new LinkedHashSet<>(probe.faults());
     Access access = given.with(probe.tables());
     try (JdbcCluster cluster = new JdbcCluster(settings, access)) {
-      new TableClaim(cluster).take(needs.accounts(), faults);
+      new TableClaim(cluster).take(needs.accounts(), countsOnLocks, faults);
     } catch (StoreException | IllegalArgumentException e) {
       faults.add(String.valueOf(e.getMessage()));
     }

@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -115,8 +116,15 @@ public final class JournalTables implements Dialect {
                     blank.group(1).equals("prefix") ? prefix : name(blank.group(1))));
   }
 
-  String lockAccount() {
-    return spelled("lock_account");
+  /** Locks an account, and gives its latest balance if it has a row. */
+  Optional<Long> lockAccount(Connection connection, long id) throws SQLException {
+    List<String> lockAccount = statements("lock_account");
+    int last = lockAccount.size() - 1;
+    for (String statement : lockAccount.subList(0, last)) {
+      Sql.update(connection, statement, id);
+    }
+    return Sql.list(connection, row -> row.getLong(1), lockAccount.get(last), id).stream()
+        .findFirst();
   }
 
   String create(String table) {
@@ -194,6 +202,12 @@ public final class JournalTables implements Dialect {
     }
     // Most databases take the snapshot at the first read of a table.
     Sql.text(connection, "SELECT body FROM " + name(SqlTable.MARKER) + " WHERE id = 0");
+  }
+
+  /** A driver may lose track of a transaction that a statement ends. */
+  @Override
+  public void endSnapshot(Connection connection) throws SQLException {
+    connection.rollback();
   }
 
   @Override

@@ -50,10 +50,7 @@ record RowWrites(JournalTables tables, Style style) {
     if (SqlTable.of(key) != SqlTable.ACCOUNT) {
       return new RowImages(key, before, written);
     }
-    return new RowImages(
-        key,
-        before,
-        balance(connection, tables.lockAccount(), key).map(RowImages::bytes).orElse(null));
+    return new RowImages(key, before, locked(connection, key).map(RowImages::bytes).orElse(null));
   }
 
   private boolean replace(
@@ -105,12 +102,12 @@ record RowWrites(JournalTables tables, Style style) {
   private Optional<RowImages> readThenWrite(Connection connection, long key, long difference)
       throws SQLException {
     boolean locks = style == Style.LOCKING;
-    Optional<Long> read = balance(connection, locks ? tables.lockAccount() : plainRead(), key);
+    Optional<Long> read = locks ? locked(connection, key) : balance(connection, plainRead(), key);
     if (read.isEmpty() || Math.addExact(read.get(), difference) < 0) {
       return Optional.empty();
     }
     long after = read.get() + difference;
-    Optional<Long> overwritten = locks ? read : balance(connection, tables.lockAccount(), key);
+    Optional<Long> overwritten = locks ? read : locked(connection, key);
     int written =
         Sql.update(
             connection,
@@ -121,6 +118,10 @@ record RowWrites(JournalTables tables, Style style) {
         ? Optional.of(
             asStored(connection, key, RowImages.bytes(overwritten.get()), RowImages.bytes(after)))
         : Optional.empty();
+  }
+
+  private Optional<Long> locked(Connection connection, long key) throws SQLException {
+    return tables.lockAccount(connection, Keys.index(key));
   }
 
   private static Optional<Long> balance(Connection connection, String query, long key)

@@ -3,6 +3,7 @@ package io.ledgerwatch.jdbc;
 import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Options;
+import io.ledgerwatch.sql.TimedConnection;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Driver;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,9 @@ import java.util.stream.Stream;
 /** The adapter for {@code store.kind = "sql"}: any database that has a JDBC driver. */
 public final class SqlAdapter extends JournalAdapter {
   private static final String ENDPOINT = "{endpoint}";
+
+  /** A dialect has its driver give up sooner where it can. The first try also loads the driver. */
+  private static final Duration TO_CONNECT = Duration.ofSeconds(10);
 
   /** A driver's classes are loaded once, however often a process opens the store. */
   private static final Map<String, ClassLoader> DRIVER_JARS = new ConcurrentHashMap<>();
@@ -75,7 +80,11 @@ public final class SqlAdapter extends JournalAdapter {
         dialect,
         settings.prefix(),
         options,
-        endpoint -> () -> connect(driver, url.replace(ENDPOINT, endpoint), dialect, options));
+        endpoint ->
+            () ->
+                TimedConnection.open(
+                    () -> connect(driver, url.replace(ENDPOINT, endpoint), dialect, options),
+                    TO_CONNECT));
   }
 
   private static Connection connect(Driver driver, String url, DialectFile dialect, Options options)

@@ -44,7 +44,7 @@ final class TableClaim {
   /**
    * It adds the faults of the dialect to those known, and holds the tables only if there is none.
    */
-  void take(long accounts, Set<String> faults) {
+  void take(long accounts, boolean countsOnLocks, Set<String> faults) {
     if (exists(JournalTables.OWNER)) {
       requireQuiet();
       requireMeant();
@@ -65,7 +65,7 @@ final class TableClaim {
       if (tables.dialect().isSet("ids_by_clock")) {
         writer.write(JdbcServer.SLOW, new MachineClock(tables)::claim);
       }
-      faults.addAll(new DialectTrial(writer, tables, cluster.journal()).run());
+      faults.addAll(new DialectTrial(writer, tables, cluster.journal(), countsOnLocks).run());
       if (faults.isEmpty()) {
         open(holder + " ready");
         return;

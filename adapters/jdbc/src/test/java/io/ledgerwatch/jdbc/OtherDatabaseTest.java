@@ -13,9 +13,15 @@ import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.Transactions;
+import io.ledgerwatch.api.kit.Pool;
+import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.Reads;
 import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.sql.SqlSnapshot;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -27,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -34,6 +41,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,6 +87,61 @@ class OtherDatabaseTest {
       assertThat(store.commit(heartbeat).join().status(0)).isEqualTo(Commits.Status.COMMITTED);
       assertThat(store.newest("primary").join()).isEqualTo(2);
     }
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aDatabaseWhoseReadsWaitForLocksIsRefused() throws Exception {
+    Sql.execute(administrator, "SET DATABASE TRANSACTION CONTROL LOCKS");
+    StoreSettings settings = settings("");
+    assertThatThrownBy(() -> adapter.claim(settings, NEEDS))
+        .hasMessageContaining("for which it must not wait");
+  }
+
+  @Test
+  void theStyleLockingIsRefusedUnlessTheDialectsLockKeepsOthersOut() throws Exception {
+    StoreSettings standard = locking(settings(""));
+    assertThatThrownBy(() -> adapter.claim(standard, NEEDS))
+        .hasMessageContaining("lock_account must keep others");
+
+    StoreSettings manuals =
+        locking(
+            settings(
+                "lock_account = UPDATE {account} SET balance = balance WHERE id = ?; SELECT balance FROM {account} WHERE id = ?"));
+    assertThat(adapter.claim(manuals, NEEDS)).isEmpty();
+    assertThat(Sql.text(administrator, "SELECT id FROM bank.account")).isEmpty();
+  }
+
+  @Test
+  void aSnapshotIsEndedThroughTheDriver() throws IOException {
+    StoreSettings settings = settings("");
+    adapter.claim(settings, NEEDS);
+    Access access = adapter.access(settings);
+    List<String> calls = new CopyOnWriteArrayList<>();
+    Connections.Opener watched =
+        () -> {
+          Connection real = access.openers().apply(ENDPOINT).open();
+          return (Connection)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(),
+                  new Class<?>[] {Connection.class},
+                  (proxy, method, arguments) -> {
+                    calls.add(method.getName());
+                    return method.invoke(real, arguments);
+                  });
+        };
+    try (Connections connections = new Connections(ENDPOINT, "", watched);
+        Pool thread = new Pool("reads", 1, Duration.ofMinutes(1))) {
+      SqlSnapshot.open(connections, thread, new Reads(access.tables()), on -> true).join().close();
+      thread.run(() -> {}).join();
+
+      assertThat(calls).endsWith("rollback");
+    }
+  }
+
+  private static StoreSettings locking(StoreSettings plain) {
+    return new StoreSettings(
+        plain.endpoints(), plain.prefix(), false, plain.options(), Map.of(), Style.LOCKING);
   }
 
   @Test

@@ -56,6 +56,21 @@ class TriggerJournalTest extends OnASharedServer {
     }
   }
 
+  @Test
+  void aServerThatSendsItsLogToClientsStillCommits() throws SQLException {
+    StoreSettings settings = server.settings("chatty/").withOptions(Map.of("journal", "true"));
+    ADAPTER.claim(settings, NEEDS);
+    server.execute("ALTER DATABASE postgres SET client_min_messages = log");
+    server.execute("ALTER DATABASE postgres SET log_min_duration_statement = 0");
+    try (Bank bank = new Bank(ADAPTER.open(settings))) {
+      assertThat(bank.put(HEARTBEAT, null, "1")).isEqualTo(Commits.Status.COMMITTED);
+    } finally {
+      server.execute("ALTER DATABASE postgres RESET client_min_messages");
+      server.execute("ALTER DATABASE postgres RESET log_min_duration_statement");
+      ADAPTER.release(settings);
+    }
+  }
+
   /** Rows and tokens come on different connections, which a proxy may lead to different servers. */
   @Test
   void rowsOfAnotherServerAreGivenOnlyOnceTheCopysLifeShowsThatServer() throws Exception {

@@ -81,6 +81,21 @@ class WriteEndpointTest extends OnASharedServer {
   }
 
   @Test
+  void aPoolerOfTransactionsIsRefusedAsTheEndpointOfAJournal() throws Exception {
+    pgBouncer("transaction", "postgres", 0);
+    StoreSettings pooled =
+        server
+            .settings("pooled")
+            .withOptions(Map.of("journal", "true"))
+            .at(List.of("127.0.0.1:" + port));
+    StoreSettings yours =
+        new StoreSettings(pooled.endpoints(), pooled.prefix(), false, pooled.options());
+
+    assertThatThrownBy(() -> ADAPTER.claim(yours, NEEDS))
+        .hasMessageContaining("does not keep a connection's settings");
+  }
+
+  @Test
   void onlyTransfersGoThroughABalancer() throws Exception {
     haProxy();
     StoreSettings settings = server.settings("balanced").withOptions(through);
