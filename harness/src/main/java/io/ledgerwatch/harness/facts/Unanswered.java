@@ -31,7 +31,8 @@ public record Unanswered(List<Heartbeat> heartbeats) implements Part<Unanswered>
 
   /**
    * Follows the last acknowledged heartbeat of some history back, for as long as each change
-   * replaced what the one before it left.
+   * replaced what the one before it left, and no further than the run's first. A member that lags
+   * lists the last run's heartbeats too, and the deletion that ended them.
    *
    * @param changes those of the heartbeat's row, in order
    */
@@ -43,8 +44,11 @@ public record Unanswered(List<Heartbeat> heartbeats) implements Part<Unanswered>
     List<Heartbeat> found = new ArrayList<>();
     for (; at == 0 || (at > 0 && changes.before().same(at, changes.after(), at - 1)); at--) {
       Heartbeat replaced = Heartbeat.read(changes.before(), at);
-      if (replaced.ordinal() > 0
-          && known.terms().stream().noneMatch(term -> tells(term, replaced))) {
+      if (replaced.ordinal() == 0
+          || replaced.isOfAnotherRunThan(Heartbeat.read(changes.after(), at))) {
+        break;
+      }
+      if (known.terms().stream().noneMatch(term -> tells(term, replaced))) {
         found.add(replaced);
       }
     }
