@@ -28,6 +28,7 @@ import io.ledgerwatch.harness.facts.Shown;
 import io.ledgerwatch.harness.facts.SnapshotOnly;
 import io.ledgerwatch.harness.facts.Statements;
 import io.ledgerwatch.harness.facts.Stoppages;
+import io.ledgerwatch.harness.facts.SurvivingSlots;
 import io.ledgerwatch.harness.facts.Tails;
 import io.ledgerwatch.harness.facts.Unanswered;
 import io.ledgerwatch.harness.facts.Witnesses;
@@ -69,6 +70,7 @@ public final class PartTypes extends SimpleModule {
     @JsonSubTypes.Type(value = LeftAccounts.class, name = "left-accounts"),
     @JsonSubTypes.Type(value = OpeningScans.class, name = "opening-scans"),
     @JsonSubTypes.Type(value = Chain.class, name = "chain"),
+    @JsonSubTypes.Type(value = SurvivingSlots.class, name = "surviving-slots"),
     @JsonSubTypes.Type(value = Shown.class, name = "shown"),
     @JsonSubTypes.Type(value = Unanswered.class, name = "unanswered"),
     @JsonSubTypes.Type(value = HistoryCoverage.class, name = "history"),

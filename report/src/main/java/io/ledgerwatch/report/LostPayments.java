@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -26,6 +27,13 @@ import org.jspecify.annotations.Nullable;
 public record LostPayments(long listed, @Nullable String shortfall, List<Payment> first) {
   public static final String FILE = "lost.csv";
   public static final int MOST_SHOWN = 1000;
+
+  /** A whole list comes above any other, however long. Then come its length, and its details. */
+  public static final Comparator<LostPayments> FULLNESS =
+      Comparator.<LostPayments, Boolean>comparing(list -> list.shortfall == null)
+          .thenComparingLong(LostPayments::listed)
+          .thenComparingLong(
+              list -> list.first.stream().filter(one -> one.acknowledgedAt != null).count());
 
   private static final String HEADER = "id,legs,amount,sent_at,acknowledged_at,acknowledged_by";
 

@@ -245,19 +245,22 @@ public final class Collector {
         one.errors());
   }
 
-  /** Each host that has the intent log on its disk has made a list, and the longest counts. */
+  /** Each host that has the intent log on its disk has made a list, and the fullest counts. */
   private static void takeLostPayments(List<Word> reports, RunFolder out, Reporter reporter)
       throws IOException {
-    Optional<Path> longest =
+    Optional<Map.Entry<Path, LostPayments>> fullest =
         reports.stream()
-            .map(word -> word.folder().root().resolve(LostPayments.FILE))
-            .filter(Files::isRegularFile)
-            .max(Comparator.comparingLong(file -> file.toFile().length()));
-    if (longest.isPresent()) {
-      Files.copy(longest.get(), out.root().resolve(LostPayments.FILE));
-      readReport(new RunFolder(longest.get().resolveSibling("")))
-          .map(Report::lostPayments)
-          .ifPresent(reporter::lostPayments);
+            .map(Word::folder)
+            .filter(folder -> Files.isRegularFile(folder.root().resolve(LostPayments.FILE)))
+            .flatMap(
+                folder ->
+                    readReport(folder).map(Report::lostPayments).stream()
+                        .map(list -> Map.entry(folder.root(), list)))
+            .max(Map.Entry.comparingByValue(LostPayments.FULLNESS));
+    if (fullest.isPresent()) {
+      Files.copy(
+          fullest.get().getKey().resolve(LostPayments.FILE), out.root().resolve(LostPayments.FILE));
+      reporter.lostPayments(fullest.get().getValue());
     }
   }
 

@@ -6,9 +6,15 @@ import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.copy.Copies;
 import io.ledgerwatch.audit.copy.Present;
+import io.ledgerwatch.cli.node.Survivors;
 import io.ledgerwatch.cli.plan.Follower;
 import io.ledgerwatch.cli.process.Shell;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.facts.Chain;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.ForkSides;
+import io.ledgerwatch.harness.facts.Saved;
+import io.ledgerwatch.harness.facts.SurvivingSlots;
 import io.ledgerwatch.harness.log.disk.LogHistory;
 import io.ledgerwatch.harness.worker.Acknowledgements;
 import io.ledgerwatch.report.LostPayments;
@@ -66,13 +72,14 @@ final class LossLister {
       return;
     }
     List<Path> disks = groups.stream().flatMap(List::stream).toList();
-    try (Store store = deployment.openStore()) {
+    LackedTransfers.Log log = sink -> LogHistory.read(disks, sink);
+    try {
+      Facts facts =
+          Survivors.load(List.of(deployment.folder())).map(Saved::facts).orElse(Facts.NONE);
+      Optional<LackedTransfers> asCounted =
+          LackedTransfers.asCounted(log, facts.part(SurvivingSlots.NONE), counted.get());
       LackedTransfers lacked =
-          LackedTransfers.of(
-              sink -> LogHistory.read(disks, sink),
-              members(store),
-              spec.on(store).slots(),
-              counted.get());
+          asCounted.isPresent() ? asCounted.get() : onTheMembers(log, facts, counted.get());
       reporter.lostPayments(
           LostPayments.write(
               deployment.folder().way(), payments(lacked.transfers()), lacked.shortfall()));
@@ -82,10 +89,28 @@ final class LossLister {
     }
   }
 
+  private LackedTransfers onTheMembers(LackedTransfers.Log log, Facts facts, Finding.Lost counted)
+      throws IOException {
+    try (Store store = deployment.openStore()) {
+      List<String> names = new ArrayList<>(Copies.names(store, kind -> !kind.downstream()));
+      names.remove(Follower.DEFAULT_NAME);
+      List<Present> answered = read(store, names);
+      // The facts stop at the last heartbeat before a fork. The next may have been on its way.
+      long lastBefore = facts.heartbeat().ordinal() + 1;
+      List<Present> survivors =
+          new ForkSides(facts.part(Chain.NONE))
+              .survivors(
+                  answered,
+                  Present::heartbeat,
+                  one -> one.heartbeat().ordinal() > lastBefore,
+                  names.size());
+      return LackedTransfers.of(
+          log, survivors, answered.size() == names.size(), spec.on(store).slots(), counted);
+    }
+  }
+
   /** Those that answer. */
-  private static List<Present> members(Store store) {
-    List<String> names = new ArrayList<>(Copies.names(store, kind -> !kind.downstream()));
-    names.remove(Follower.DEFAULT_NAME);
+  private static List<Present> read(Store store, List<String> names) {
     Map<String, Present> read = new HashMap<>();
     Shell.await(
         () -> {

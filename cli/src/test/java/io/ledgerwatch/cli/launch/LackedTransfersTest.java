@@ -8,6 +8,7 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.copy.Present;
+import io.ledgerwatch.harness.facts.SurvivingSlots;
 import io.ledgerwatch.report.LostPayments;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 class LackedTransfersTest {
   private static final int SLOTS = 64;
   private static final long STREAM = Streams.id(7, 1);
+  private static final LackedTransfers.Log LOG =
+      sink -> LongStream.range(0, 200).mapToObj(LackedTransfersTest::transfer).forEach(sink);
 
   @Test
   void whatOnlyTheOldLeaderHasIsLostIfTheAuditCountedIt() throws IOException {
@@ -55,6 +58,48 @@ class LackedTransfersTest {
   }
 
   @Test
+  void whatAMemberOutOfReachMayHaveIsNotListed() throws IOException {
+    List<Present> behind = List.of(member(100));
+    LackedTransfers list =
+        LackedTransfers.of(LOG, behind, false, SLOTS, new Finding.Lost(45, 135, true));
+    assertThat(list.transfers()).isEmpty();
+    assertThat(list.shortfall()).contains("out of reach");
+    assertThat(
+            LackedTransfers.of(LOG, behind, false, SLOTS, new Finding.Lost(90, 270, true))
+                .transfers())
+        .hasSize(90);
+  }
+
+  @Test
+  void theSlotsThatTheAuditCountedWithNeedNoMember() throws IOException {
+    Map<Long, long[]> rings = member(150).rings(SLOTS);
+    SurvivingSlots closed = SurvivingSlots.of(1, true, Map.of(), rings);
+    LackedTransfers whole =
+        LackedTransfers.asCounted(LOG, closed, new Finding.Lost(45, 135, true)).orElseThrow();
+    assertThat(whole.shortfall()).isNull();
+    assertThat(whole.transfers()).hasSize(45).allMatch(one -> one.sequence() > 150);
+
+    SurvivingSlots early = SurvivingSlots.of(1, false, Map.of(STREAM, 160L), rings);
+    LackedTransfers part =
+        LackedTransfers.asCounted(LOG, early, new Finding.Lost(9, 27, false)).orElseThrow();
+    assertThat(part.transfers()).hasSize(9).allMatch(one -> one.sequence() < 160);
+    assertThat(part.shortfall()).contains("more were lost");
+
+    assertThat(LackedTransfers.asCounted(LOG, closed, new Finding.Lost(9, 27, true))).isEmpty();
+    assertThat(LackedTransfers.asCounted(LOG, SurvivingSlots.NONE, new Finding.Lost(9, 27, true)))
+        .isEmpty();
+  }
+
+  @Test
+  void aWholeListIsPreferredToALongerOneThatTheCountDoesNotProve() {
+    LostPayments whole = new LostPayments(5, null, List.of());
+    LostPayments longer = new LostPayments(9, "The audit counted 5.", List.of());
+    LostPayments shorter = new LostPayments(2, "The audit counted 5.", List.of());
+    assertThat(Stream.of(whole, longer, shorter).sorted(LostPayments.FULLNESS))
+        .containsExactly(shorter, longer, whole);
+  }
+
+  @Test
   void theFileHasEveryPaymentAndNoTextThatASpreadsheetWouldCompute(@TempDir Path dir)
       throws IOException {
     Instant at = Instant.parse("2027-01-05T02:00:07Z");
@@ -77,10 +122,7 @@ class LackedTransfersTest {
   private static LackedTransfers lacked(Finding.Lost counted, Integer... members)
       throws IOException {
     return LackedTransfers.of(
-        sink -> LongStream.range(0, 200).mapToObj(LackedTransfersTest::transfer).forEach(sink),
-        Stream.of(members).map(LackedTransfersTest::member).toList(),
-        SLOTS,
-        counted);
+        LOG, Stream.of(members).map(LackedTransfersTest::member).toList(), true, SLOTS, counted);
   }
 
   private static Present member(int below) {

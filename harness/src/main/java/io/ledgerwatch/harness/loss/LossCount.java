@@ -15,6 +15,7 @@ import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.Window;
+import io.ledgerwatch.harness.facts.SurvivingSlots;
 import io.ledgerwatch.harness.search.SlotReader.Due;
 import io.ledgerwatch.harness.search.SlotReader.Look;
 import io.ledgerwatch.wire.Loop;
@@ -208,6 +209,11 @@ final class LossCount {
   /** What the log has counted. Ask only once {@link #first} has completed. */
   IntentLogReader.Loss totals() {
     return counted.join();
+  }
+
+  /** What it has held against the log, for an exhibit of this fullness. */
+  SurvivingSlots slots(long fullness) {
+    return SurvivingSlots.of(fullness, due.known().logClosed(), dueBelow, reached);
   }
 
   /** How far each slot has got on at least so many members. */

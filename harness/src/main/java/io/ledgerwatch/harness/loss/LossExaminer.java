@@ -23,8 +23,11 @@ import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.Windows;
 import io.ledgerwatch.harness.facts.Chain;
 import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.ForkSides;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Shown;
+import io.ledgerwatch.harness.facts.SurvivingSlots;
 import io.ledgerwatch.harness.loss.LossCount.Found;
 import io.ledgerwatch.harness.search.SlotReader;
 import io.ledgerwatch.harness.search.SlotReader.Due;
@@ -218,9 +221,14 @@ public final class LossExaminer implements Examiner {
             byCopy -> {
               List<Look> looks = List.copyOf(byCopy.values());
               List<Look> current =
-                  looks.stream()
-                      .filter(look -> look.due() != null && writers.contains(look.copy()))
-                      .toList();
+                  sides()
+                      .survivors(
+                          looks.stream()
+                              .filter(look -> look.due() != null && writers.contains(look.copy()))
+                              .toList(),
+                          Look::shown,
+                          LossExaminer::isPastAFork,
+                          writers.size());
               return examine(current, looks, fork, since)
                   .thenCompose(
                       ended ->
@@ -289,13 +297,7 @@ public final class LossExaminer implements Examiner {
                                 .slots(found.first(), looks)
                                 .thenAccept(
                                     views ->
-                                        file(
-                                            found,
-                                            views,
-                                            due.known(),
-                                            pastTheLoss(looks, null),
-                                            null,
-                                            since)))
+                                        file(found, null, views, due.known(), looks, null, since)))
                     .orElse(CompletableFuture.completedFuture(null)),
             loop);
   }
@@ -331,7 +333,15 @@ public final class LossExaminer implements Examiner {
     if (members.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    Due due = Objects.requireNonNull(members.keySet().iterator().next().due());
+    // After a fork, what is due must be due on as many members as have to hold it.
+    Look holder =
+        fork == null
+            ? members.keySet().iterator().next()
+            : members.keySet().stream()
+                .sorted(Comparator.comparingLong(look -> look.shown().ordinal()))
+                .toList()
+                .get(members.size() / 2);
+    Due due = Objects.requireNonNull(holder.due());
     if (fork == null || !keeper.facts().part(Chain.NONE).metAnotherRun()) {
       return count(members, due, looks, fork, since);
     }
@@ -373,49 +383,78 @@ public final class LossExaminer implements Examiner {
     LossCount count = counts.apply(fork == null ? 1 : (members.size() + 1) / 2);
     return first(count, looks)
         .thenCompose(
-            found ->
-                found.isPresent() || fork == null
-                    ? CompletableFuture.completedFuture(found)
-                    : first(counts.apply(members.size()), looks)
-                        .thenApply(some -> some.filter(one -> mayFollow(one, fork))))
-        .thenCompose(
-            found ->
-                found.isEmpty()
-                    ? CompletableFuture.completedFuture(found)
-                    : unanswered.add(found.get(), due.known()).thenApply(Optional::of))
-        .thenCompose(
             found -> {
-              if (found.isEmpty()) {
-                noneNamed(count.totals(), due.known(), looks, fork, since);
+              if (found.isPresent()) {
+                return name(found.get(), count, due, looks, fork, since);
+              }
+              if (fork == null) {
+                noneNamed(count.totals(), due.known(), looks, null, since);
                 return CompletableFuture.completedFuture(null);
               }
-              return reader
-                  .slots(found.get().first(), looks)
-                  // Before the close, a member that has restarted may still be catching up.
+              return first(counts.apply(members.size()), looks)
                   .thenCompose(
-                      views ->
-                          fork != null && due.known().logClosed()
-                              ? reader.withSetbacks(
-                                  views, found.get().first(), keeper.facts().part(Shown.NONE))
-                              : CompletableFuture.completedFuture(views))
-                  .thenCompose(views -> withALoneKeeper(found.get(), views))
-                  .thenCompose(
-                      views ->
-                          (due.known().logClosed()
-                                  ? reader.hasYetToReachAMember(found.get().first(), looks, views)
-                                  : CompletableFuture.completedFuture(false))
-                              .thenAccept(
-                                  awaited -> {
-                                    spreading = awaited;
-                                    file(
-                                        found.get(),
-                                        views,
-                                        due.known(),
-                                        pastTheLoss(looks, fork),
-                                        fork,
-                                        since);
-                                  }));
+                      some -> {
+                        if (some.isPresent() && mayFollow(some.get(), fork)) {
+                          return name(some.get(), null, due, looks, fork, since);
+                        }
+                        noneNamed(count.totals(), due.known(), looks, fork, since);
+                        return CompletableFuture.completedFuture(null);
+                      });
             });
+  }
+
+  /** Ends a look that has found a lost transfer. */
+  private CompletableFuture<Void> name(
+      Found acknowledged,
+      @Nullable LossCount count,
+      Due due,
+      List<Look> looks,
+      LossExhibit.@Nullable Fork fork,
+      Instant since) {
+    boolean closed = due.known().logClosed();
+    return unanswered
+        .add(acknowledged, due.known())
+        .thenCompose(
+            found ->
+                reader
+                    .slots(found.first(), looks)
+                    // Before the close, a member that has restarted may still be catching up.
+                    .thenCompose(
+                        views ->
+                            fork != null && closed
+                                ? reader.withSetbacks(
+                                    views, found.first(), keeper.facts().part(Shown.NONE))
+                                : CompletableFuture.completedFuture(views))
+                    .thenCompose(views -> withALoneKeeper(found, views))
+                    .thenCompose(
+                        views ->
+                            (closed
+                                    ? reader.hasYetToReachAMember(found.first(), looks, views)
+                                    : CompletableFuture.completedFuture(false))
+                                .thenAccept(
+                                    awaited -> {
+                                      spreading = awaited;
+                                      file(found, count, views, due.known(), looks, fork, since);
+                                    })));
+  }
+
+  private ForkSides sides() {
+    return new ForkSides(keeper.facts().part(Chain.NONE));
+  }
+
+  /** Whether it shows a heartbeat that was sent after a fork was known. */
+  private static boolean isPastAFork(Look look) {
+    Due due = look.due();
+    return due != null && due.known().fork() != null;
+  }
+
+  /** The copies that have taken heartbeats since a fork, on the side that never went back. */
+  private List<String> returnedTo(List<Look> looks) {
+    ForkSides sides = sides();
+    return looks.stream()
+        .filter(look -> isPastAFork(look) && sides.isIntact(look.shown()))
+        .map(Look::copy)
+        .toList();
   }
 
   private CompletableFuture<Optional<Found>> first(LossCount count, List<Look> looks) {
@@ -467,16 +506,17 @@ public final class LossExaminer implements Examiner {
     firstSeen = null;
     spreading = false;
     // A heartbeat that was sent before the fork was known may itself be among the lost.
+    ForkSides sides = sides();
+    Predicate<Look> placed =
+        look ->
+            fork == null ? look.due() != null : isPastAFork(look) || sides.forkedAt(look.shown());
     List<Slot> views =
         looks.stream()
             .map(
                 look ->
-                    new Slot(
-                        look.copy(),
-                        look.due() != null && (fork == null || look.due().known().fork() != null),
-                        null))
+                    new Slot(look.copy(), placed.test(look) && !sides.isIntact(look.shown()), null))
             .toList();
-    boolean everyCopy = views.stream().filter(Slot::current).count() == layout.copies().size();
+    boolean everyCopy = looks.stream().filter(placed).count() == layout.copies().size();
     // A copy that is away may share in a fork, or hold a disputed transfer.
     boolean concernsNoCopy = fork == null && then.disputes().isEmpty();
     looked(then, totals.exact(), concernsNoCopy || everyCopy);
@@ -543,15 +583,31 @@ public final class LossExaminer implements Examiner {
     return Math.max(audit.windows().latestPosition(), newest.max().orElse(0));
   }
 
-  /** Files a loss of the whole store. What one copy lacks is left to the checks on its history. */
+  /**
+   * Files a loss of the whole store. What one copy lacks is left to the checks on its history.
+   *
+   * @param count null unless it is of all the slots of the surviving side
+   */
   private void file(
       Found found,
-      List<Slot> views,
+      @Nullable LossCount count,
+      List<Slot> read,
       Known then,
-      long bound,
+      List<Look> looks,
       LossExhibit.@Nullable Fork fork,
       Instant since) {
     Transfer first = found.first();
+    long bound = pastTheLoss(looks, fork);
+    // They were never given what the other side took alone, and so have lost nothing.
+    List<String> intact = returnedTo(looks);
+    List<Slot> views =
+        read.stream()
+            .map(
+                slot ->
+                    intact.contains(slot.copy()) && !holds(slot, first)
+                        ? new Slot(slot.copy(), false, slot.value())
+                        : slot)
+            .toList();
     Predicate<Slot> holds = slot -> holds(slot, first);
     List<Slot> members =
         views.stream()
@@ -603,12 +659,24 @@ public final class LossExaminer implements Examiner {
               .map(last -> last.seenIn(seen))
               .orElse(counted),
           since);
+      if (count != null && !fromFewer) {
+        keep(count.slots(counted.fullness()));
+      }
       boolean everyCopy =
-          seen.stream().filter(slot -> slot.current() || holds.test(slot)).count()
+          seen.stream()
+                  .filter(
+                      slot -> slot.current() || holds.test(slot) || intact.contains(slot.copy()))
+                  .count()
               == layout.copies().size();
       if (!abandoned.isReading()) {
         looked(then, exact, everyCopy);
       }
+    }
+  }
+
+  private void keep(SurvivingSlots counted) {
+    if (counted.fullness() > keeper.facts().part(SurvivingSlots.NONE).fullness()) {
+      keeper.learn(Facts.of(counted));
     }
   }
 

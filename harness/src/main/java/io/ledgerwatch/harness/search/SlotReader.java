@@ -44,9 +44,9 @@ public final class SlotReader {
    * A copy at its newest position; {@code due} is null unless it shows one of this leader's
    * heartbeats.
    *
-   * @param unplaced the heartbeat that it shows, if it is read as it is for lack of a history
+   * @param unplaced whether it is read as it is, for lack of a history
    */
-  public record Look(String copy, long own, @Nullable Due due, @Nullable Heartbeat unplaced) {}
+  public record Look(String copy, long own, @Nullable Due due, Heartbeat shown, boolean unplaced) {}
 
   private final Loop loop;
   private final Store store;
@@ -186,15 +186,14 @@ public final class SlotReader {
 
   /** Some rows of a copy, which show no less than a look did. */
   public CompletableFuture<Capture> read(Look look, KeyRange range) {
-    Heartbeat shown = look.unplaced();
-    return shown == null
+    return !look.unplaced()
         ? auditors.read(Piece.snapshot(look.copy(), range, look.own()))
-        : Present.rows(store, look.copy(), range, shown);
+        : Present.rows(store, look.copy(), range, look.shown());
   }
 
   /** What some slots of a copy have reached, by stream. It shows no less than a look did. */
   public CompletableFuture<Map<Long, long[]>> rings(Look look, KeyRange range, Executor parsing) {
-    return look.unplaced() == null
+    return !look.unplaced()
         ? auditors.reached(Piece.snapshot(look.copy(), range, look.own()))
         : read(look, range).thenApplyAsync(rows -> rows.reached(slots), parsing);
   }
@@ -222,7 +221,7 @@ public final class SlotReader {
             capture -> {
               Rows row = capture.rowsIn(KeyRange.ALL);
               Heartbeat shown = row.size() == 0 ? Heartbeat.NONE : Heartbeat.read(row.values(), 0);
-              return new Look(copy, own, dueAt.get(shown), asItIs ? shown : null);
+              return new Look(copy, own, dueAt.get(shown), shown, asItIs);
             });
   }
 
