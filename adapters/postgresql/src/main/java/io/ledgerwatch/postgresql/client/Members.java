@@ -26,6 +26,12 @@ public final class Members implements AutoCloseable {
   /** After this, a silent server's timeline is taken for one that its operator gave up. */
   private static final Duration MEMORY = Duration.ofSeconds(30);
 
+  /**
+   * Heartbeats keep a member's WAL moving. One that stands still for so many turns may have been
+   * deposed, while its address leads new connections to its successor.
+   */
+  private static final int STILL_TURNS = 10;
+
   private final List<PostgresServer> servers;
   private final Seen[] seen;
 
@@ -34,6 +40,9 @@ public final class Members implements AutoCloseable {
 
   /** Those of a throwaway cluster never lead to another server. */
   private final boolean addressesMayMove;
+
+  /** Only a member's own polls use its entry. */
+  private final Stillness[] still;
 
   private final CountDownLatch firstAnswers;
   private final ScheduledExecutorService polls;
@@ -46,6 +55,8 @@ public final class Members implements AutoCloseable {
   private record Seen(
       boolean writable, long timeline, long atNanos, String state, String started) {}
 
+  private record Stillness(long position, int turns) {}
+
   public Members(StoreSettings settings) {
     servers = PostgresServer.all(settings);
     addressesMayMove = !settings.owned();
@@ -56,6 +67,8 @@ public final class Members implements AutoCloseable {
     }
     seen = new Seen[servers.size()];
     Arrays.fill(seen, new Seen(false, 0, System.nanoTime(), "a server has not answered yet", ""));
+    still = new Stillness[servers.size()];
+    Arrays.fill(still, new Stillness(0, 0));
     firstAnswers = new CountDownLatch(servers.size());
     polls =
         Executors.newScheduledThreadPool(
@@ -141,10 +154,13 @@ public final class Members implements AutoCloseable {
   private void poll(int member) {
     PostgresServer server = servers.get(member);
     try {
-      if (isPrimaryMissed && addressesMayMove) {
+      Stillness before = still[member];
+      if (addressesMayMove && (isPrimaryMissed || before.turns == STILL_TURNS)) {
         server.reads().lookAgain();
       }
       Position at = Position.of(server);
+      boolean stands = at.showsWal() && at.newest() == before.position;
+      still[member] = new Stillness(at.newest(), stands ? before.turns % STILL_TURNS + 1 : 0);
       String state =
           "%s is %s on timeline %d"
               .formatted(
