@@ -1,0 +1,22 @@
+# Three tests that failed now and then
+
+Continuous integration had refused two of four submissions. Each refusal came from a test of a whole run that had passed just before. We added no retry.
+
+| test | cause | what we did |
+|---|---|---|
+| `PromisesIT` | A bug of the product, which showed only when the audit was behind: [a loss blamed no copy](bugs/follower-taken-for-a-side.md). | We mended the product. The test also has the three lanes that its three runs need. |
+| `BundledIngredientsIT` | It ended a run after a number of commits, and then required that every ingredient had worked. The product also [lost the last counts](bugs/last-counts-never-saved.md). Another of its tests hoped that a timed kill would meet a prepared transfer. | The load now ends once every count is positive, in `IngredientsIT` too. The other test stops the replicas until the source's process list shows an `XA PREPARE` waiting, and kills the worker then. |
+| `JournalRunsIT` | MariaDB 10.11.19 aborted after the planned kill, with `tail.trx_no <= last_trx_no`. | That test now runs MariaDB with no purge. Its runs of 3 s now end by their count of commits. |
+
+## MariaDB's abort
+
+We know of no packaged release without it, and did not meet it again. In MariaDB's source the assertion is in the purge's choice of its next undo log, and `innodb_force_recovery = 2` starts no purge. Crash recovery still runs at that level, prepared transactions included, so the kill and the required pass are as before. The setting is in that test alone: for a user, the abort is a real finding.
+
+## What we got wrong
+
+- We expected that `PromisesIT` had lacked an unknown outcome of some kind. Its first scenario has over 500 of them, and the output named another scenario.
+- The first form of the test with stopped replicas stopped them again as soon as a try had missed. On starved cores no transfer got through in between, and the run rightly ended as inconclusive, once in eight rounds. Each try now waits until the load flows again.
+
+## Output
+
+A failing test now prints its unmet expectation and the last lines of the run's output first. The whole output follows.
