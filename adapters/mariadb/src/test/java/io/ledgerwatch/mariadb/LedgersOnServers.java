@@ -567,6 +567,44 @@ abstract class LedgersOnServers extends ReplicatedServers {
   }
 
   @Test
+  void aCheckDoesNotCountIfItsTableIsSwappedWhileItWaits() throws IOException, SQLException {
+    StoreSettings plan =
+        finished(withConfinedSetup(ACCOUNTS + "CREATE TABLE entry (id int PRIMARY KEY)"));
+    String database = Database.of(product, plan).name();
+    String lacksIt = "SELECT 1 FROM dual WHERE NOT EXISTS (SELECT 1 FROM entry)";
+    String aSecondOld =
+        "SELECT 1 FROM information_schema.tables WHERE table_schema = '%s' AND table_name = 'entry' AND create_time < now() - INTERVAL 1 SECOND";
+    String waiting =
+        "SELECT 1 FROM information_schema.processlist WHERE state LIKE '%metadata lock'";
+    String swap = "RENAME TABLE entry TO former, next TO entry, former TO next";
+    try (Store ledger = adapter.open(plan);
+        Connection reader = cluster.admin(0).connections(LIMIT).take();
+        Connection tool = cluster.admin(0).connections(LIMIT).take()) {
+      Sql.execute(tool, "USE " + database);
+      Sql.execute(tool, "INSERT INTO entry VALUES (1)");
+      TendedCluster.await("an older table", () -> !ask(aSecondOld.formatted(database)).isEmpty());
+      Sql.execute(tool, "CREATE TABLE next LIKE entry");
+      Sql.execute(reader, "BEGIN");
+      Sql.execute(reader, "SELECT * FROM " + database + ".entry");
+      try (Snapshots.Snapshot snapshot = ledger.snapshots().orElseThrow().open("primary").join()) {
+        Sql.execute(tool, "INSERT INTO next SELECT * FROM entry");
+        FutureTask<Object> swapped = new FutureTask<>(() -> Sql.update(tool, swap));
+        new Thread(swapped).start();
+        TendedCluster.await("the swap", () -> ask(waiting).size() == 1);
+        var answer = snapshot.check(new CheckQuery("check", lacksIt, LIMIT));
+        TendedCluster.await("the check", () -> ask(waiting).size() == 2);
+        Sql.execute(reader, "ROLLBACK");
+
+        assertThat(swapped).succeedsWithin(LIMIT);
+        assertThatThrownBy(answer::join).hasMessageContaining("replaced after the snapshot");
+      }
+      assertThat(check(plan, ledger, lacksIt).rows()).isEmpty();
+      Sql.execute(tool, "DROP TABLE next");
+    }
+    adapter.remove(plan);
+  }
+
+  @Test
   void anErrorThatReportsCorruptionIsTheChecksRow() throws IOException {
     String fails =
         """

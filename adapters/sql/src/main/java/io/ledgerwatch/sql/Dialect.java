@@ -105,6 +105,14 @@ public interface Dialect {
   /** Fails if the transaction has used a table or an index that is newer than its snapshot. */
   default void requireAsInSnapshot(Connection connection) throws SQLException {}
 
+  /**
+   * A text for each of a ledger's tables, which changes when the table is rebuilt or replaced. It
+   * is for a server that cannot tell within a snapshot whether a table is newer than that.
+   */
+  default Set<String> tableLives(Connection connection) throws SQLException {
+    return Set.of();
+  }
+
   /** Whether all statements in such a transaction see the same rows of a table. */
   default boolean hasSnapshots(Connection connection, SqlTable table) throws SQLException {
     return true;

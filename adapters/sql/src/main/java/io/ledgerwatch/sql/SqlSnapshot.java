@@ -11,6 +11,7 @@ import io.ledgerwatch.api.kit.Pool;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -117,13 +118,38 @@ public final class SqlSnapshot implements Snapshots.Snapshot {
   public CompletableFuture<TableDigests> digestTables() {
     Dialect dialect = reads.dialect();
     return sheltered(
-        new LedgerDigest(dialect, dialect.setupTables().orElseThrow(), () -> count(Shelter.NONE))
-            ::read);
+        onSameTables(
+            new LedgerDigest(
+                    dialect, dialect.setupTables().orElseThrow(), () -> count(Shelter.NONE))
+                ::read));
   }
 
   @Override
   public CompletableFuture<CheckRows> check(CheckQuery query) {
-    return sheltered(connection -> reads.dialect().checks().run(connection, query));
+    Connections.Work<CheckRows> check = on -> reads.dialect().checks().run(on, query);
+    // The run's own sum reads only tables that were locked with the snapshot.
+    boolean isOwnSum = query.text().equals(SqlTotals.query(reads.dialect()));
+    return sheltered(isOwnSum ? check : onSameTables(check));
+  }
+
+  /**
+   * A table that is newer than the snapshot seems to lack rows. MySQL shows its catalog as it was
+   * in the snapshot, so another session is asked for the present one.
+   */
+  private <T> Connections.Work<T> onSameTables(Connections.Work<T> work) {
+    Dialect dialect = reads.dialect();
+    return snapshot -> {
+      Set<String> before = dialect.tableLives(snapshot);
+      T result = work.on(snapshot);
+      Connections.Work<Boolean> isReplaced =
+          now ->
+              connections.serverOf(now).equals(server)
+                  && !before.containsAll(dialect.tableLives(now));
+      if (!before.isEmpty() && connections.call(isReplaced)) {
+        throw new SQLException("a table was rewritten or replaced after the snapshot was taken");
+      }
+      return result;
+    };
   }
 
   /** A query may be silent for long, so its shelter is renewed by the clock. */

@@ -10,6 +10,7 @@ import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -109,6 +110,17 @@ public record Database(Product product, String name, LedgerNames columns) implem
       }
     }
     throw new SQLException("the run's tables are being replaced");
+  }
+
+  /** Without a setup there are only the run's tables, which the snapshot has locked. */
+  @Override
+  public Set<String> tableLives(Connection connection) throws SQLException {
+    String made =
+        "SELECT concat_ws(' ', table_name, create_time) FROM information_schema.tables"
+            + " WHERE table_schema = ?";
+    return columns.setup().isEmpty()
+        ? Set.of()
+        : Set.copyOf(Sql.list(connection, row -> row.getString(1), made, name));
   }
 
   /** A follower may keep its tables in Aria or MyISAM. */
