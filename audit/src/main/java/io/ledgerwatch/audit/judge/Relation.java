@@ -98,15 +98,13 @@ enum Relation {
                   .filter(later.wrongAccounts()::contains)
                   .allMatch(key -> group.any(earlier -> earlier.wrongAccounts().contains(key)));
       // A missing leg looks like a wrong amount if another commit at its position wrote that row.
-      boolean tornBefore =
-          cause.is(Kind.WRONG_AMOUNT)
-              && later.is(Kind.MISSING_LEG)
-              && cause.copies().equals(later.copies())
-              && holdsSeveralTransfers(cause)
-              && cause.isShortOfLegs();
+      boolean tornAlike =
+          cause.copies().equals(later.copies())
+              && ((hidesAMissingLeg(cause) && later.is(Kind.MISSING_LEG))
+                  || (cause.is(Kind.MISSING_LEG) && hidesAMissingLeg(later)));
       return repeats(cause, later)
           || tornAgain
-          || tornBefore
+          || tornAlike
           || (later.is(Kind.MISPLACED_COMMIT)
               && cause.showsASwap(group.setting)
               && cause.copies().equals(later.copies()));
@@ -298,6 +296,10 @@ enum Relation {
 
   private static boolean isSeenAgain(Event earlier, Event later) {
     return earlier.isOfCommitOf(later) && earlier.blamesAlike(later);
+  }
+
+  private static boolean hidesAMissingLeg(Event event) {
+    return event.is(Kind.WRONG_AMOUNT) && holdsSeveralTransfers(event) && event.isShortOfLegs();
   }
 
   private static boolean holdsSeveralTransfers(Event event) {

@@ -108,6 +108,12 @@ public final class Workload {
     return holds != null && holds.hasARival(Hash.mix(key, stream), sequence);
   }
 
+  /** Whether an operation was drawn to race with the one before it, as its rival or its repeat. */
+  public boolean racesTheOneBefore(long stream, Receipt intent) {
+    return intent.back() == 1
+        || (intent.sequence() % 2 == 1 && hasARival(stream, intent.sequence()));
+  }
+
   /**
    * About what share of its draws each kind of operation has. It leaves out those with none, and is
    * empty if there is only one kind.

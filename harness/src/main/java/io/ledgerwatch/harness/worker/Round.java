@@ -19,6 +19,9 @@ import java.util.concurrent.CompletableFuture;
  * methods are in the order of those steps.
  */
 final class Round {
+  /** Room beyond its size, for the operations that are to race with its last ones. */
+  private static final int FOR_RACES = 3;
+
   private final Workload source;
   private final long drawnAt;
   private final List<Part> parts = new ArrayList<>();
@@ -35,19 +38,27 @@ final class Round {
   Round(RunSpec spec, Workload source, int capacity, Sharing sharing, long drawnAt) {
     this.source = source;
     this.drawnAt = drawnAt;
-    intents = new Receipt[capacity];
-    batch = Batch.of(spec.bank(), source, capacity, sharing);
-    transfers = new int[capacity];
+    intents = new Receipt[capacity + FOR_RACES];
+    batch = Batch.of(spec.bank(), source, intents.length, sharing);
+    transfers = new int[intents.length];
     Arrays.fill(transfers, Batch.NONE);
   }
 
-  /** Draws up to this many intents of one stream, as far as its slots allow. */
+  /**
+   * Draws this many intents of one stream, as far as its slots allow. Only those of one round race,
+   * so it does not stop between two that are to. At a low rate it would do so every time.
+   */
   void draw(WorkerStream stream, int most) {
     int first = size;
     long id = stream.id();
-    while (size - first < most && size < intents.length && stream.hasRoom()) {
-      intents[size] = source.draw(id, stream.nextSequence());
-      stream.take(intents[size++]);
+    int end = (int) Math.min((long) first + most, intents.length - FOR_RACES);
+    while (size < intents.length && stream.hasRoom()) {
+      Receipt next = source.draw(id, stream.nextSequence());
+      if (size >= end && !(size > first && source.racesTheOneBefore(id, next))) {
+        break;
+      }
+      intents[size++] = next;
+      stream.take(next);
     }
     if (size > first) {
       parts.add(new Part(stream, first, size));

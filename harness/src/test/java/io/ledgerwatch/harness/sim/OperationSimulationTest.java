@@ -53,7 +53,22 @@ class OperationSimulationTest {
             Schedules.requireAllHold(
                 18,
                 seed -> new SoundSchedule(someWithABorrower(seed), OperationSimulationTest::mixed)))
-        .containsKeys("settled as COMMITTED", "new leader", "mode BORROWED");
+        .containsKeys("settled as COMMITTED", "mode BORROWED");
+  }
+
+  @Test
+  void soItDoesWhileEachLeaderIsKilled() {
+    assertThat(
+            Schedules.requireAllHold(
+                3,
+                seed -> {
+                  RunSchedule sound =
+                      new SoundSchedule(someWithABorrower(seed), OperationSimulationTest::mixed);
+                  sound.troubled = false;
+                  sound.killEachLeader();
+                  return sound;
+                }))
+        .containsKey("new leader");
   }
 
   @Test

@@ -22,11 +22,11 @@ import io.ledgerwatch.harness.sim.store.Cluster;
 import io.ledgerwatch.harness.sim.store.Commit;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.Teller.Flaw;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +54,27 @@ class PaymentSimulationTest {
   }
 
   @Test
+  void aRepeatRacesItsOriginalThoughEachRoundIsOwedOnlyOneTransfer() {
+    UnaryOperator<RunSpec> slow =
+        spec -> Specs.lasting(own(Specs.of(spec.bank(), 8, 3, 1, 1, 3)), Duration.ofSeconds(25));
+    Schedules.requireAllHold(
+        3,
+        seed ->
+            new RunSchedule(seed, false, slow) {
+              @Override
+              public void plan() {
+                troubled = false;
+              }
+
+              @Override
+              public void judge(RunState report) {
+                requirePass(report);
+                assertThat(world.markers()).containsKey("an overlapping repeat");
+              }
+            });
+  }
+
+  @Test
   void aSoundFunctionPassesWhateverFails() {
     assertThat(
             Schedules.requireAllHold(
@@ -78,9 +99,6 @@ class PaymentSimulationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "two strikes of one flaw that look different are not grouped",
-      failsWith = "not one entry")
   void aFlawThatShowsAsTwoKindsAtSharedPositionsIsOneEntry() {
     Schedules.requireStillHold(
         seed -> ((RunSchedule) flawed().apply(seed)).hurrying(), 19, 1081, 1585, 6955);
