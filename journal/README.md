@@ -214,6 +214,17 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 - [Built-in faults on a team's hosts](built-in-faults.md)
 - [The changes of each release in detail](changes-in-detail.md)
 
+## Since 0.6.0
+
+- [Telling a commit that waits for its cut from one that will never get one](kept-commits.md)
+- [One lifecycle for all checks](one-lifecycle-for-checks.md)
+- [One result for a run, and a draw that asks what a run would take](one-result-for-a-run.md)
+- [Three tests that failed now and then](steady-tests.md)
+- [Steps on a host that can be cut anywhere](steps-that-can-be-cut.md)
+- [Which side of a fork survived](surviving-side-of-a-fork.md)
+- [Time limits that do not depend on the driver](time-limits.md)
+- [An eighth review of changed tests](eighth-review-of-changed-tests.md)
+
 ## Bugs
 
 They have [a folder of their own](bugs/README.md), indexed by harm and cause.

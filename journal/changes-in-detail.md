@@ -4,7 +4,7 @@ The [changelog](../CHANGELOG.md) had grown to 15,000 words, in which a newcomer 
 
 ## 0.5.0
 
-This release only mends bugs. The [known issues](../docs/known-issues.md) are those that are left.
+This release only mends bugs. The [known issues](../README.md#known-issues) are those that are left.
 In short runs the fixes [cost](cost-of-owed-checks.md) 10% of the top rate on MariaDB and 5% on PostgreSQL. On the reference store the rate is the same, for 7% more of the harness's CPU.
 
 ### False passes

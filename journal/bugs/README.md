@@ -5,6 +5,30 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 
 ## False passes
 
+Since 0.6.0:
+
+- [A backlog under load was never read back](backlog-was-never-read-back.md)
+- [Most of a busy worker's balances were never judged](balances-judged-by-sample.md)
+- [An isolation left the manager in reach, and a bridge cut nothing](cut-that-missed-its-links.md)
+- [A fault ended early, and the report gave its full length](fault-ended-early-and-counted.md)
+- [A fleet's load went on for 6 s with no reader of a key range](fleet-load-ran-with-no-readers.md)
+- [A commit that was hidden for a second passed behind a slow link](hidden-commit-behind-a-slow-link.md)
+- [A run passed though an ingredient had never worked](ingredient-that-never-worked-passed.md)
+- [A fleet's jobs stopped for good with its first host](jobs-stopped-with-the-first-host.md)
+- [With a journal, a replica that kept or repeated a transfer passed](journal-hid-a-kept-transfer.md)
+- [An outage of the store was put down to the harness, so `max_outage` was met](locked-table-blamed-on-the-harness.md)
+- [The order of a copy that lagged by over 15 s was never checked](order-of-a-lagging-copy.md)
+- [A team's own `partition` or `isolate` could do nothing, and the run passed](own-cut-that-did-nothing.md)
+- [A host's rejoin ended a lasting fault for good](rejoin-ended-a-lasting-fault.md)
+- [A ledger that changed its accounts' currencies or keys passed](relabelled-accounts-passed.md)
+- [A throwaway member that broke down was repaired, and the run passed](repair-hid-a-members-breakdown.md)
+- [A replica's restart excused a balance that the primary made up](replica-excused-the-primarys-read.md)
+- [A resumed campaign deleted a run that had found a violation](resume-deleted-a-saved-finding.md)
+- [A campaign's seed passed with under a tenth of its load](seed-passed-with-a-sliver-of-its-load.md)
+- [Stale balances passed on a store that promises fresh reads](stale-balance-on-a-fresh-store.md)
+- [A slow fault damaged a further table, and the run passed](statements-closed-before-a-late-fault.md)
+- [`wipe` deleted the files of a running member](wipe-raced-the-supervisor.md)
+
 Since 0.4.0, by harm alone:
 
 - [A check's stored function saw only 21 rows](check-saw-21-rows.md)
@@ -130,6 +154,24 @@ A failure was dropped:
 
 ## False alarms
 
+Since 0.6.0:
+
+- [A campaign ran a team's ledger under conditions for which it was not written](draw-changed-a-ledgers-conditions.md)
+- [A journal on a user's cluster had no gate for its followers](followers-option-dropped.md)
+- [A sound MySQL group failed when a member rejoined, or when it was renamed](group-blocks-and-names-misordered.md)
+- [The journal listed a payment before the commit that it had waited for](journal-misordered-a-wait.md)
+- [A lagging reader behind a balancer showed the last run's cuts](journal-of-an-earlier-run.md)
+- [A lagging member's heartbeat from the last run was taken for a fork](last-runs-heartbeat-made-a-fork.md)
+- [The manual's dialect for HSQLDB did not lock](lock-account-did-not-lock.md)
+- [On MySQL, an online swap of a ledger's table failed a sound run](mysql-swap-failed-a-check.md)
+- [A pooler of transactions as the writer's endpoint failed a sound PostgreSQL](pooler-shared-the-runs-sessions.md)
+- [Our time zone and found-rows flag made sound ledgers fail](sessions-changed-a-ledger.md)
+- [The sound reference store failed with holds and no old reads](snapshot-without-a-deleted-hold.md)
+- [A campaign that a signal stopped exited 1 with no violation](stopped-campaign-exited-1.md)
+- [With a journal, a sound swap of a table failed the run](swapped-table-had-no-triggers.md)
+- [`upgrade` crashed the member, and the store was blamed](upgrade-crashed-the-member.md)
+- [A writer that was read-only for 80 ms got a `wrong-read`](writer-read-only-for-a-moment.md)
+
 Since 0.4.0, by harm alone:
 
 - [Three bugs that shifted seeds met](found-by-shifted-seeds.md)
@@ -207,6 +249,11 @@ Another run's or owner's things were taken for this run's:
 
 ## Wrong or missing commits and bounds
 
+Since 0.6.0:
+
+- [Empty answers used up a search's room](empty-answers-filled-a-search.md)
+- [A loss got no commit, because the run ended while a log node was restarting](loss-counted-while-a-log-node-was-away.md)
+
 Since 0.4.0, by harm alone:
 
 - [With no history, an added row had no commit](added-row-without-history.md)
@@ -275,6 +322,17 @@ A size, a number, a name or an option:
 
 ## Wrong entries
 
+Since 0.6.0:
+
+- [Write skew named only one of its two placings](breach-named-one-placing.md)
+- [`collect` hid a fleet's violation behind one host's folder, or a full disk](collect-hid-a-fleets-violation.md)
+- [`collect` refused a night, or wrote no page, and merged two releases](collect-hid-a-parts-violation.md)
+- [A server's crash in an ingredient's rehearsal was called a bad plan](crash-in-a-rehearsal-was-a-bad-plan.md)
+- [A loss blamed no copy, because the follower was taken for a side](follower-taken-for-a-side.md)
+- [Two sound members were blamed for one that came back empty](sound-members-blamed-for-an-empty-one.md)
+- [Write skew was dropped if another violation followed](write-skew-before-another-bug.md)
+- [Write skew was never reported while a log group had no quorum](write-skew-with-no-quorum.md)
+
 Since 0.4.0, by harm alone:
 
 - [A copy that was only given a wrong balance was blamed](carried-error-blamed-a-copy.md)
@@ -338,6 +396,14 @@ A fixed time, or the wrong clock:
 
 ## Wrong figures
 
+Since 0.6.0:
+
+- [A store that never came back was reported as recovered](dead-store-had-recovered.md)
+- [A report lacked the last counts of its ingredients and errors](last-counts-never-saved.md)
+- [`lost.csv` listed payments that had survived, or none at all](lost-csv-listed-survivors.md)
+- [The list of what was not checked was cut at 50 sentences](not-checked-cut-at-fifty.md)
+- [Reads stayed with a deposed primary behind the writer's address](reads-stayed-with-a-deposed-primary.md)
+
 Since 0.4.0, by harm alone:
 
 - [A stream that never opened cost a loss its commit](abandoned-claim-spoiled-a-count.md)
@@ -386,6 +452,24 @@ A size, a number, a name or an option:
 - [The amount of a loss could wrap round](lost-amount-wrapped.md)
 
 ## Harm to servers or files
+
+Since 0.6.0:
+
+- [Giving up a query killed an application's session on another server](cancel-killed-another-session.md)
+- [Tidying a copy of a run deleted data at the original's path](copy-of-a-run-wiped-the-original.md)
+- [`full-disk` filled a container's root](full-disk-filled-the-root.md)
+- [An ingredient that comes along with another ran on a team's own cluster](implied-ingredient-reached-a-teams-cluster.md)
+- [Ctrl-C killed every member that `start` had brought back](interrupt-killed-restarted-members.md)
+- [The kind `sql` stopped a subscription, and dropped what was not its own](journal-harmed-a-users-database.md)
+- [A run with a journal wrote to a source that was made read-only](journal-wrote-to-a-read-only-source.md)
+- [A killed member stayed dead under `runuser`, or beside a helper](killed-member-stayed-dead.md)
+- [A refusal after the close deleted the run's folder](late-refusal-deleted-the-night.md)
+- [A kill hit every member on the host, and a partition cut off ssh](member-known-by-its-port.md)
+- [A campaign whose folder was moved wrote over the next night's results](moved-campaign-wrote-into-the-next-night.md)
+- [A wipe destroyed the wrong member's data](prefix-led-to-the-wrong-member.md)
+- [A shrink deleted a try that had found another violation](shrink-deleted-another-violation.md)
+- [Ctrl-C left a member frozen, or had it started on half of its files](step-on-a-host-cut-in-two.md)
+- [A suspended run's job held a snapshot with no limit](suspended-job-kept-a-snapshot.md)
 
 Since 0.4.0, by harm alone:
 
@@ -460,6 +544,12 @@ A size, a number, a name or an option:
 
 ## Secrets and access
 
+Since 0.6.0:
+
+- [A password in a JDBC URL got into the reports and the evidence](password-in-a-jdbc-url.md)
+- [What a failing prefix printed got into a campaign's public files](prefix-output-was-quoted.md)
+- [A process with no secret could read and change a run](stranger-on-a-free-port.md)
+
 Since 0.4.0, by harm alone:
 
 - [Four small leaks of secrets](four-small-leaks.md)
@@ -485,6 +575,19 @@ A race, or knowledge that ended with a process:
 - [A secret stayed in a log while its command ran](secret-in-a-running-log.md)
 
 ## Needlessly inconclusive
+
+Since 0.6.0:
+
+- [A right read was never cleared, because the audit asked for history that it had not pinned](doubt-asked-for-unpinned-history.md)
+- [With a journal, a server's notices made every heartbeat unknown](journal-took-a-notice-for-a-warning.md)
+- [A host that stood still left right balances unsettled](paused-host-lost-its-history.md)
+- [A new lead auditor looked for balances in history that its predecessor had released](pin-passed-the-kept-past.md)
+- [A worker's power loss made a sound run inconclusive](power-loss-left-a-lasting-suspicion.md)
+- [A sound night outgrew its own proof](proof-outgrew-a-frame.md)
+- [The heartbeat of RDS for MariaDB made a sound run inconclusive](rds-mariadb-housekeeping.md)
+- [A run could not pass once the readers' address led to the writer](readers-address-led-to-the-writer.md)
+- [A sound run was inconclusive if a copy's total came before the last heartbeat's reply](total-ahead-of-the-last-heartbeats-reply.md)
+- [An upgraded member of a throwaway MySQL group never rejoined](upgraded-member-had-another-group.md)
 
 Since 0.4.0, by harm alone:
 
@@ -577,6 +680,11 @@ A size, a number, a name or an option:
 
 ## Late or slow
 
+Since 0.6.0:
+
+- [With a journal at a high rate, the audit could stop for good](journal-backlog.md)
+- [A silent server, or a lock, hung `run` and `doctor`](silent-server-hung-a-driver.md)
+
 A guess was taken for a fact:
 
 - [A close searched each new snapshot, and never ended](close-searched-each-new-snapshot.md)
@@ -597,6 +705,13 @@ A fixed time, or the wrong clock:
 - [Damage at rest is reported late when scans are slow](slow-scans-report-late.md)
 
 ## Commands and runs that did not work
+
+Since 0.6.0:
+
+- [A throwaway MySQL 8.0.26 was refused for the settings that the run gave it](mysql-8.0.26-refused-for-our-settings.md)
+- [A relative `binary` started at the shell's folder, and a campaign's page blamed an index of another table](relative-binary-and-a-wrong-hint.md)
+- [`--resume` gave up before it had restarted the members that the dead run had killed](resume-left-the-cluster-down.md)
+- [Firebird could not pass `doctor`](snapshot-ended-behind-the-driver.md)
 
 Since 0.4.0, by harm alone:
 
