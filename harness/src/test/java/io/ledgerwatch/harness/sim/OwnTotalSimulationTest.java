@@ -15,6 +15,7 @@ import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.Reason;
+import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.sim.engine.SimNode;
@@ -271,6 +272,9 @@ class OwnTotalSimulationTest {
     @Override
     public void judge(RunState report) {
       if (strike == Strike.REFUSED) {
+        assertThat(report.ending().reasons())
+            .extracting(Reason::code)
+            .containsExactly(ReasonCode.CLOSING_INCOMPLETE);
         assertThat(report.ending().reasons())
             .extracting(Reason::text)
             .singleElement()
