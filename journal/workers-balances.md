@@ -76,3 +76,5 @@ The cost was measured on a quiet machine, in three alternating runs of 25 s each
 | PostgreSQL, relative | 10 | 25,158, 24,602, 25,194 | 20,836, 20,520, 25,391 | over 430,000 | 0 |
 
 So the reference store's top speed is about an eighth lower, and that of relative writes about a sixth. Four of those cores were too few for the full load both before and after.
+
+On the final code, in runs of 20 s on eight cores, `examples/full.toml` passed three times of three at over 60,000 a second. At `"max"` it made 139,835, 146,134 and 161,381, against 121,753, 167,633 and 180,400 before. `examples/postgresql.toml` ran beside those on four cores, and was short of its load both before (1,178, 1,225 and 1,404) and after (1,146, 907 and 1,174).

@@ -31,6 +31,7 @@ import io.ledgerwatch.harness.sim.schedule.RunSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.store.Mode;
 import io.ledgerwatch.harness.sim.store.SimCopy;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -180,6 +181,30 @@ class MadeUpReadsSimulationTest {
               @Override
               public void judge(RunState report) {
                 assertThat(report.ending().verdict() == Verdict.PASS).isEqualTo(!lies);
+              }
+            });
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a stale read may be of any age, so no search of the past is complete",
+      failsWith = "the verdict")
+  void soItIsIfReadsMayBeStale() {
+    Schedules.requireAllHold(
+        2,
+        seed ->
+            new Lying(
+                seed,
+                Told.IN_READS_THAT_MAY_BE_STALE,
+                (key, value) -> key == 1 ? "" + (Long.parseLong(value) + 7) : value) {
+              {
+                modes.removeAll(List.of(Mode.NO_OLD_READS, Mode.DOWNSTREAM));
+                modes.add(Mode.NO_HISTORY);
+              }
+
+              @Override
+              public void judge(RunState report) {
+                assertThat(report.ending().verdict()).as("the verdict").isNotEqualTo(Verdict.PASS);
               }
             });
   }
