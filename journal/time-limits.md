@@ -12,6 +12,6 @@ The kind `sql` takes any JDBC driver, and four of those that testers tried could
 
 A change of threads for each value would make a scan of a large bank far slower. So parameters are bound on the caller's thread, and `Sql.rows` reads a whole result on the driver's thread, where each row starts the time anew. The first plan was to fetch pages of values in advance. That needs each result's metadata, which the example driver for Ignite does not give.
 
-Our limit is for a whole call, while a driver's is for silence. A long answer over a slow link must not fail, so ours is a minute longer wherever the driver reports that it has taken its own.
+Our limit is for a whole call, while a driver's is for silence. A long answer over a slow link must not fail, so ours is a minute longer wherever the driver reports that it has taken its own. Elsewhere it is three times the limit on silence, which makes 15 s for a read or a write.
 
 The adapters for PostgreSQL, MariaDB and MySQL know their drivers, and give them sockets of our own. They need no second thread. None of these options was timed.

@@ -26,6 +26,9 @@ public final class TimedConnection {
   /** A driver's own limit tells silence from a long answer, so it is given the first turn. */
   private static final Duration BEHIND_THE_DRIVER = Duration.ofMinutes(1);
 
+  /** One call may take several round trips, and only the driver sees each of their answers. */
+  private static final int SILENCES_IN_A_CALL = 3;
+
   /** What a call may give that can talk to the server too. */
   private static final Set<Class<?>> TIMED =
       Set.of(Statement.class, PreparedStatement.class, ResultSet.class, DatabaseMetaData.class);
@@ -78,7 +81,10 @@ public final class TimedConnection {
               return Sql.limit(driver, millis) == millis;
             });
     silenceMillis = millis;
-    limit = driverKeepsIt ? BEHIND_THE_DRIVER.plusMillis(millis) : Duration.ofMillis(millis);
+    limit =
+        driverKeepsIt
+            ? BEHIND_THE_DRIVER.plusMillis(millis)
+            : Duration.ofMillis(millis).multipliedBy(SILENCES_IN_A_CALL);
   }
 
   private final class Timed implements InvocationHandler {
