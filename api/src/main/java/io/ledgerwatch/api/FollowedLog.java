@@ -29,6 +29,23 @@ public interface FollowedLog extends AutoCloseable {
     return new Changes(0);
   }
 
+  /**
+   * The records that were given with no commit since this was last called: repeats, and rows of
+   * snapshots. Each is its row's last record at its position, so it must have that row's value
+   * unless another record follows. They are in the order of their positions.
+   */
+  default Changes takeRepeated() {
+    return new Changes(0);
+  }
+
+  /**
+   * Words for the user on a record that the given commits have gone past, and that is not judged
+   * yet; or else nothing. While there is one, the run cannot pass.
+   */
+  default String overdue() {
+    return "";
+  }
+
   /** Text with which another reader goes on after what has been given so far. */
   String bookmark();
 

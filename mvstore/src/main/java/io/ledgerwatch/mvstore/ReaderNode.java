@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +44,7 @@ public final class ReaderNode implements AutoCloseable {
   private final Path dataDir;
   private final TableHost host;
   private final RestatedRows restated;
+  private final StaleRows stale;
   private final ThreadLoop reading = new ThreadLoop("reader");
 
   /** By their positions. They belong to the table's loop. */
@@ -51,6 +53,7 @@ public final class ReaderNode implements AutoCloseable {
   private volatile String halt = "";
   private volatile String unjudged;
   private volatile String brokenChain = "";
+  private volatile String overdue = "";
   private volatile long lostMarkers;
 
   /** These belong to the reading loop. */
@@ -66,6 +69,7 @@ public final class ReaderNode implements AutoCloseable {
     saved = ReaderNotes.load(dataDir);
     unjudged = saved.unjudged();
     restated = new RestatedRows(saved.restated());
+    stale = new StaleRows(saved.stale());
     host = new TableHost(network, dataDir, Long.MAX_VALUE, new Bookmarking());
   }
 
@@ -81,7 +85,7 @@ public final class ReaderNode implements AutoCloseable {
                     .text(node.halt)
                     .text(node.doubt())
                     .unsigned(node.lostMarkers)
-                    .text(node.restated.doubt())));
+                    .text(node.waiting())));
     node.host.start(
         () -> {
           String bookmark = node.bookmarks.firstEntry().getValue();
@@ -132,14 +136,17 @@ public final class ReaderNode implements AutoCloseable {
       position = through;
       failure = "";
       unjudged = unjudged.isEmpty() ? log.unjudged() : unjudged;
+      overdue = log.overdue();
       lostMarkers = log.lostMarkers();
-      ReaderNotes notes = new ReaderNotes(log.lastRead(), doubt(), restated.waiting());
+      ReaderNotes notes =
+          new ReaderNotes(log.lastRead(), doubt(), restated.waiting(), stale.oldest());
       if (!notes.equals(saved)) {
         notes.save(dataDir);
         saved = notes;
       }
       Changes stated = log.takeRestated();
-      host.loop().execute(() -> apply(log, changes, stated, through));
+      Changes repeated = log.takeRepeated();
+      host.loop().execute(() -> apply(log, changes, stated, repeated, through));
     } catch (StoreException e) {
       failure = String.valueOf(e.getMessage());
       reading.schedule(RETRY, () -> read(log, changes));
@@ -150,29 +157,41 @@ public final class ReaderNode implements AutoCloseable {
     }
   }
 
-  private void apply(FollowedLog log, Changes changes, Changes stated, long through) {
+  private void apply(
+      FollowedLog log, Changes changes, Changes stated, Changes repeated, long through) {
     if (host.isFull()) {
-      host.loop().schedule(RETRY, () -> apply(log, changes, stated, through));
+      host.loop().schedule(RETRY, () -> apply(log, changes, stated, repeated, through));
       return;
     }
     reading.execute(() -> read(log, new Changes(64)));
     Table table = host.table();
     int judged = 0;
+    int compared = 0;
     for (int i = 0; i < changes.size(); i++) {
       while (judged < stated.size() && stated.versions().get(judged) < changes.versions().get(i)) {
         judge(table, stated, judged++);
       }
+      while (compared < repeated.size()
+          && repeated.versions().get(compared) < changes.versions().get(i)) {
+        compare(table, repeated, compared++);
+      }
+      stale.written(changes.keys().get(i));
       restated.written(changes, i, changes.versions().get(i) <= table.floor());
       if (changes.versions().get(i) > table.applied()) {
         write(table, changes, i);
       }
     }
     IntStream.range(judged, stated.size()).forEach(i -> judge(table, stated, i));
+    IntStream.range(compared, repeated.size()).forEach(i -> compare(table, repeated, i));
     host.advance(Math.max(table.applied(), through));
   }
 
   private void judge(Table table, Changes stated, int i) {
     restated.stated(stated, i, held(table, stated.keys().get(i)));
+  }
+
+  private void compare(Table table, Changes repeated, int i) {
+    stale.repeated(repeated, i, held(table, repeated.keys().get(i)));
   }
 
   private static Values held(Table table, long row) {
@@ -205,6 +224,13 @@ public final class ReaderNode implements AutoCloseable {
 
   private String doubt() {
     return unjudged.isEmpty() ? brokenChain : unjudged;
+  }
+
+  private String waiting() {
+    return Stream.of(restated.doubt(), stale.doubt(), overdue)
+        .filter(words -> !words.isEmpty())
+        .findFirst()
+        .orElse("");
   }
 
   private void keepBookmark(FollowedLog log) {

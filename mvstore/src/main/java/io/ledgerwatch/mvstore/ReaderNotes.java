@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,12 +23,15 @@ import org.slf4j.LoggerFactory;
  * @param lastRead as {@link io.ledgerwatch.api.FollowedLog#lastRead} gives it
  * @param unjudged the first doubt that bars a pass, or nothing
  * @param restated the values that wait in {@link RestatedRows}
+ * @param stale rows that wait in {@link StaleRows}
  */
-record ReaderNotes(String lastRead, String unjudged, List<RestatedRows.Stated> restated) {
+record ReaderNotes(
+    String lastRead, String unjudged, List<RestatedRows.Stated> restated, List<Long> stale) {
   private static final Logger LOG = LoggerFactory.getLogger(ReaderNotes.class);
 
   private static final String FILE = "last-read";
   private static final Pattern STATED = Pattern.compile("([0-9]+)=(\\S*)");
+  private static final Pattern STALE = Pattern.compile("!([0-9]+)");
 
   static ReaderNotes load(Path dataDir) {
     try {
@@ -36,19 +40,22 @@ record ReaderNotes(String lastRead, String unjudged, List<RestatedRows.Stated> r
         return new ReaderNotes(
             lines[0],
             lines[2],
-            STATED.matcher(lines[1]).results().map(ReaderNotes::stated).toList());
+            STATED.matcher(lines[1]).results().map(ReaderNotes::stated).toList(),
+            STALE.matcher(lines[1]).results().map(row -> Long.parseLong(row.group(1))).toList());
       }
     } catch (IOException | IllegalArgumentException e) {
       LOG.debug("No earlier reader has left notes: {}", e.toString());
     }
-    return new ReaderNotes("", "", List.of());
+    return new ReaderNotes("", "", List.of(), List.of());
   }
 
   /** A reader with a full disk goes on, as one with an empty disk does. */
   void save(Path dataDir) {
     String rows =
-        restated.stream()
-            .map(row -> row.key() + "=" + URLEncoder.encode(row.value(), UTF_8))
+        Stream.concat(
+                restated.stream()
+                    .map(row -> row.key() + "=" + URLEncoder.encode(row.value(), UTF_8)),
+                stale.stream().map(key -> "!" + key))
             .collect(Collectors.joining(" "));
     try {
       AtomicFile.replace(

@@ -83,6 +83,26 @@ class ReaderNodeTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 77", "3, 80", "3, 90 80"})
+  void aRepeatMayHaveAnOldValueIfALaterRecordMendsIt(long at, String values, @TempDir Path dir) {
+    assertThat(countAfter(new ShortLog("90").repeating(at, values), dir)).isEqualTo("0");
+  }
+
+  @Test
+  void anOldValueInTheLastRecordOfARowKeepsTheReaderFromVouching(@TempDir Path dir) {
+    assertThat(countAfter(new ShortLog("90").repeating(3, "80 90"), dir))
+        .contains("last record of account/0000000007");
+    assertThat(ReaderNotes.load(dir).stale()).containsExactly(7L);
+  }
+
+  @Test
+  void aRecordThatIsOverdueKeepsTheReaderFromVouching(@TempDir Path dir) {
+    ShortLog log = new ShortLog("90");
+    log.overdue = "offset 5 waits";
+    assertThat(countAfter(log, dir)).contains("offset 5 waits");
+  }
+
   private static String countAfter(ShortLog log, Path dir) {
     return after(
         log,
@@ -108,6 +128,8 @@ class ReaderNodeTest {
   private static final class ShortLog implements FollowedLog {
     final AtomicInteger idleReads = new AtomicInteger();
     volatile String expected = "";
+    volatile String overdue = "";
+    private Changes repeated = new Changes(0);
     private final String replaced;
     private final Iterator<String> balances = List.of("90", "90", "80").iterator();
     private final Changes stated = new Changes(1);
@@ -127,6 +149,26 @@ class ReaderNodeTest {
     ShortLog stating(long at, String value) {
       stated.add(at, 7, null, value.getBytes(UTF_8));
       return this;
+    }
+
+    ShortLog repeating(long at, String values) {
+      List.of(values.split(" ")).forEach(one -> repeated.add(at, 7, null, one.getBytes(UTF_8)));
+      return this;
+    }
+
+    @Override
+    public Changes takeRepeated() {
+      Changes due = repeated;
+      if (due.size() == 0 || due.versions().get(0) != position) {
+        return new Changes(0);
+      }
+      repeated = new Changes(0);
+      return due;
+    }
+
+    @Override
+    public String overdue() {
+      return overdue;
     }
 
     @Override

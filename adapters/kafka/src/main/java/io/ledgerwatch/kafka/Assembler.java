@@ -57,6 +57,7 @@ final class Assembler {
   /** Of the first announced commit. */
   private @Nullable NextCommit draft;
 
+  private @Nullable OpenCommit lastGiven;
   private long givenOffset;
   private boolean inRun;
   private int losses;
@@ -68,6 +69,9 @@ final class Assembler {
 
     /** Takes a row of a snapshot, after the commits whose rows came before it. */
     default void restated(long key, byte @Nullable [] value) {}
+
+    /** The same for any record that is given with no commit, if it may be the last of its row. */
+    default void repeated(long key, byte @Nullable [] value) {}
   }
 
   /**
@@ -137,7 +141,7 @@ final class Assembler {
         && !(event.namesNoCommit() && sentMillis > from.markSent())) {
       return;
     }
-    moved.saw(event.key(), lane);
+    moved.saw(event.key(), lane, sentMillis);
     if (lane.wasJudged(offset)) {
       recalled.add(balances.read(event));
     } else if (!event.namesNoCommit() && !given.has(event.commit())) {
@@ -147,6 +151,7 @@ final class Assembler {
       lane.add(event, new OpenCommit(event.commit()), offset, sentMillis);
     } else {
       lane.repeated(offset);
+      lane.keepRepeat(event, offset);
     }
   }
 
@@ -198,6 +203,19 @@ final class Assembler {
                 late.isEmpty()
                     ? "a topic that is not there; no transform may rename topics"
                     : late));
+  }
+
+  /** A row that still waits to be announced, though a later commit has been given. */
+  Optional<String> overdue() {
+    OpenCommit last = lastGiven;
+    return lanes.stream()
+        .flatMap(lane -> lane.first().stream())
+        .filter(row -> last != null && !row.commit().isAnnounced() && last.follows(row))
+        .findFirst()
+        .map(
+            row ->
+                "offset %d of %s is of a commit that the transaction topic has not shown"
+                    .formatted(row.offset(), row.lane().name()));
   }
 
   Bookmark bookmark() {
@@ -257,6 +275,13 @@ final class Assembler {
 
   private void restate(Lane lane, long before, Output output) {
     lane.takeRestated(before, row -> output.restated(row.key(), bytes(balances.read(row).after())));
+    lane.takeRepeats(
+        before,
+        row -> {
+          if (!moved.hasLeft(row.key(), lane)) {
+            output.repeated(row.key(), bytes(balances.readRepeat(row).after()));
+          }
+        });
   }
 
   private void give(NextCommit next, Output output) {
@@ -270,6 +295,7 @@ final class Assembler {
     }
     balances.learn(rows);
     next.rows().forEach(row -> restate(row.lane(), row.offset(), output));
+    lastGiven = commit;
     givenOffset = commit.offset();
     lostMarkers += next.lacks(SqlTable.MARKER) ? 1 : 0;
     Changes into = new Changes(rows.size());
@@ -286,8 +312,8 @@ final class Assembler {
     Arrays.sort(contents);
     given.add(commit.source(), givenOffset, next.lacksRows() ? null : contents);
     open.remove(announced.remove().source().id());
-    next.rows().forEach(this::leave);
     next.repeats().forEach(this::dismiss);
+    next.rows().forEach(this::leave);
     draft = null;
   }
 
@@ -339,7 +365,8 @@ final class Assembler {
    * is overtaken only if one of those wrote the same row there.
    */
   private void reachBehindLaterCommits(Lane lane, NextCommit next) {
-    lane.takeAll(row -> !row.event().namesNoCommit() && isSpare(row) && !differs(row.event()));
+    lane.takeAll(row -> !row.event().namesNoCommit() && isSpare(row) && !differs(row.event()))
+        .forEach(row -> lane.keepRepeat(row.event(), row.offset()));
     Set<Long> overtaken = new HashSet<>();
     lane.takeAll(
             row -> {
@@ -385,11 +412,15 @@ final class Assembler {
     } else if (!given.has(row.event().commit())) {
       requireEveryBoundary.run();
       stray(row, "is of a commit that the transaction topic lacks");
+      unjudged.accept(
+          Unjudged.UNANNOUNCED, "The commit " + row.event().commit().id() + " was not announced");
     } else if (differs(row.event())) {
       stray(row, "repeats a commit with another value");
       unjudged.accept(
           Unjudged.CHANGED_REPEAT,
           "The commit " + row.event().commit().id() + " came in two forms");
+    } else {
+      row.lane().keepRepeat(row.event(), row.offset());
     }
   }
 

@@ -77,6 +77,14 @@ final class Balances {
     return row.spelled() ? candidates().map(one -> row.read(one::read)) : Stream.of(row);
   }
 
+  /** A repeat as the balance that was last given, if it can mean that. */
+  RowEvent readRepeat(RowEvent row) {
+    return readings(row)
+        .filter(one -> number(one.after()) == last(row.key()))
+        .findFirst()
+        .orElseGet(() -> read(row));
+  }
+
   /** Takes balances that an earlier reader had left, which may be ahead of this one's start. */
   void recall(Rows accounts) {
     recalledAt = accounts.version();

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -32,6 +33,7 @@ final class Lane {
   /** Rows of a snapshot, which wait only for the rows before them. */
   private final Deque<Restated> restated = new ArrayDeque<>();
 
+  private final Repeats repeats = new Repeats();
   private final long start;
   private final long recallFrom;
 
@@ -197,6 +199,7 @@ final class Lane {
   void given(Waiting row) {
     trimmed = false;
     lastGiven = row.offset;
+    repeats.overwritten(row.event.key(), row.offset);
     if (row.commit.offset() >= trail.lastKey() + TRAIL_STEP) {
       trail.put(row.commit.offset(), row.offset);
     }
@@ -204,6 +207,21 @@ final class Lane {
 
   void restate(RowEvent event, long offset) {
     restated.add(new Restated(event, offset));
+    keepRepeat(event, offset);
+  }
+
+  /** Keeps a record that is given with no commit, as it may be the last of its row. */
+  void keepRepeat(RowEvent event, long offset) {
+    repeats.add(event, offset);
+  }
+
+  /** Takes out those that came before an offset, and before every row that waits. */
+  void takeRepeats(long before, Consumer<RowEvent> each) {
+    repeats.takeBefore(Math.min(before, firstWaiting()), each);
+  }
+
+  Optional<Waiting> first() {
+    return Optional.ofNullable(waiting.peek());
   }
 
   /**
@@ -277,6 +295,7 @@ final class Lane {
   Place place(long oldest) {
     trail.headMap(trail.floorKey(oldest)).clear();
     long offset = Math.min(firstWaiting(), restated.isEmpty() ? next : restated.getFirst().offset);
+    offset = Math.min(offset, repeats.first());
     return new Place(
         offset, Math.min(offset, trail.firstEntry().getValue()), inRun, busy, trimmed, hasGap());
   }

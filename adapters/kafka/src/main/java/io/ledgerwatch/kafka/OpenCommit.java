@@ -23,6 +23,9 @@ final class OpenCommit {
   /** Kafka's stamp on its last BEGIN, if it has more than one. */
   private long resumedMillis = Bookmark.NONE;
 
+  /** Kafka's stamp on its first record in the transaction topic. */
+  private long announcedMillis;
+
   OpenCommit(SourceCommit source) {
     this.source = source;
   }
@@ -32,6 +35,7 @@ final class OpenCommit {
     if (boundary.counts() == null && isAnnounced()) {
       resumedMillis = sentMillis;
     }
+    announcedMillis = isAnnounced() ? announcedMillis : sentMillis;
     source = boundary.commit();
     counts = boundary.counts();
     offset = counts == null && isAnnounced() ? offset : at;
@@ -77,6 +81,11 @@ final class OpenCommit {
 
   boolean isAnnounced() {
     return offset != Bookmark.NONE;
+  }
+
+  /** Whether a row was committed before this, or sent before this was announced. */
+  boolean follows(Lane.Waiting row) {
+    return row.event().commit().millis() < source.millis() || row.sentMillis() < announcedMillis;
   }
 
   boolean hasEnd() {

@@ -55,6 +55,7 @@ final class TopicReader implements FollowedLog {
   private @Nullable Assembler assembler;
   private @Nullable RecordIntake intake;
   private Changes restated = new Changes(0);
+  private Changes repeated = new Changes(0);
   private boolean knowsWhatWasRead;
   private long position;
   private long lookAt;
@@ -108,6 +109,18 @@ final class TopicReader implements FollowedLog {
     Changes taken = restated;
     restated = new Changes(0);
     return taken;
+  }
+
+  @Override
+  public Changes takeRepeated() {
+    Changes taken = repeated;
+    repeated = new Changes(0);
+    return taken;
+  }
+
+  @Override
+  public String overdue() {
+    return assembler == null ? "" : assembler.overdue().orElse("");
   }
 
   @Override
@@ -245,6 +258,11 @@ final class TopicReader implements FollowedLog {
       @Override
       public void restated(long key, byte @Nullable [] value) {
         restated.add(order.position(), key, null, value);
+      }
+
+      @Override
+      public void repeated(long key, byte @Nullable [] value) {
+        repeated.add(order.position(), key, null, value);
       }
     };
   }

@@ -12,6 +12,8 @@ enum Unjudged {
   UNREADABLE("records that are none of Debezium's changes, and could not be judged"),
   TOMBSTONE("tombstones that follow no deletion, with keys that could not be read"),
   KEY("records whose keys do not name their rows"),
+  /** It is also given as a write, but that may be after the last commit that the audit reads. */
+  UNANNOUNCED("records of commits that the transaction topic lacks"),
   /** It is also given as a write, which the audit need not notice if the row is a marker. */
   CHANGED_REPEAT("records that repeat a commit with other values");
 

@@ -14,10 +14,13 @@ import io.ledgerwatch.kafka.FakeConnector.Sent;
 import io.ledgerwatch.sql.SqlTable;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -39,6 +42,7 @@ class TopicReaderTest {
   private FakeConnector connector = connector(false);
   private final FakeTopics topics = new FakeTopics();
   private final Changes given = new Changes(16);
+  private final Map<Long, Map.Entry<Long, String>> lastRepeats = new HashMap<>();
   private TopicReader reader = open("");
 
   @ParameterizedTest
@@ -141,6 +145,55 @@ class TopicReaderTest {
     writes.remove(row + "forged");
     assertThat(writes).isEqualTo(writes(0, COMMITS));
     assertThat(reader.unjudged()).contains("other values");
+  }
+
+  /** Only a heartbeat follows it. Its commit is dated before that, or far ahead. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1088", "99999"})
+  void aRowOfNoAnnouncedCommitIsOverdueOnceALaterCommitIsGiven(String millis) {
+    send(0, 45);
+    Sent leg = connector.records(44).get(1);
+    String forged = leg.json().replace("\"txId\":44", "\"txId\":9999");
+    topics.send(List.of(new Sent(leg.partition(), forged.replace("ms\":1088", "ms\":" + millis))));
+    read();
+    assertThat(reader.overdue()).isEmpty();
+    send(45, 46);
+    assertThat(read()).isEqualTo(writes(0, 46));
+    assertThat(reader.overdue()).contains(leg.partition());
+  }
+
+  @Test
+  void suchARowStillBarsAPassOnceItIsGivenAsAWrite() {
+    send(0, 45);
+    Sent leg = connector.records(44).get(1);
+    topics.send(List.of(new Sent(leg.partition(), leg.json().replace("Id\":44", "Id\":9999"))));
+    send(45, COMMITS);
+    read();
+    assertThat(reader.overdue()).isEmpty();
+    assertThat(reader.unjudged()).contains("the transaction topic lacks");
+  }
+
+  @Test
+  void rowsThatAreAheadOfTheTransactionTopicAreNotOverdue() {
+    send(0, TRANSFER);
+    hold(FakeConnector.TRANSACTIONS);
+    send(TRANSFER, COMMITS);
+    assertThat(read()).isEqualTo(writes(0, TRANSFER));
+    assertThat(reader.overdue()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLoneRepeatIsTheLastRecordOfItsRowUntilAReplayMendsIt(boolean readBefore) {
+    send(0, COMMITS);
+    if (readBefore) {
+      read();
+    }
+    topics.send(connector.records(TRANSFER).subList(1, 2));
+    assertThat(read()).isEqualTo(writes(0, COMMITS));
+    assertThat(staleRows()).containsExactly(connector.commits.get(TRANSFER).get(0).key());
+    send(TRANSFER, COMMITS);
+    expectSound();
   }
 
   @Test
@@ -622,5 +675,27 @@ class TopicReaderTest {
     }
     assertThat(read()).as(reader.awaited()).isEqualTo(expected);
     assertThat(reader.unjudged()).isEmpty();
+    assertThat(reader.overdue()).isEmpty();
+    assertThat(staleRows()).isEmpty();
+  }
+
+  /** The rows whose last record is a repeat with another value than their last write. */
+  private List<Long> staleRows() {
+    Changes repeated = reader.takeRepeated();
+    for (int i = 0; i < repeated.size(); i++) {
+      lastRepeats.put(
+          repeated.keys().get(i),
+          Map.entry(repeated.versions().get(i), Arrays.toString(repeated.after().get(i))));
+    }
+    Map<Long, Boolean> stale = new HashMap<>();
+    for (int i = 0; i < given.size(); i++) {
+      Map.Entry<Long, String> repeat = lastRepeats.get(given.keys().get(i));
+      stale.put(
+          given.keys().get(i),
+          repeat != null
+              && repeat.getKey() >= given.versions().get(i)
+              && !repeat.getValue().equals(Arrays.toString(given.after().get(i))));
+    }
+    return stale.keySet().stream().filter(stale::get).toList();
   }
 }
