@@ -15,7 +15,7 @@ We know of no packaged release without it, and did not meet it again. In MariaDB
 ## What we got wrong
 
 - We expected that `PromisesIT` had lacked an unknown outcome of some kind. Its first scenario has over 500 of them, and the output named another scenario.
-- The first form of the test with stopped replicas stopped them again as soon as a try had missed. On starved cores no transfer got through in between, and the run rightly ended as inconclusive, once in eight rounds. Each try now waits until the load flows again.
+- The first form of the test with stopped replicas failed in 2 of 15 rounds, and passed the others by chance. It signalled the `pid` in `nodes.json`, which for MySQL is the script that runs the server, so no replica ever stood still. We first blamed the short rest between its tries.
 
 ## Output
 

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -27,8 +28,7 @@ class BundledIngredientsIT {
   @Test
   void transfersThatAKilledWorkerLeavesPreparedAreRolledBackAndSettled() throws Exception {
     Program.assumeInstalled("mysql_migrate_keyring");
-    try (Run run =
-        Run.openEnded(dir, "mysql.toml", "store.options.two_phase=true", "load.rate=max")) {
+    try (Run run = Run.openEnded(dir, "mysql.toml", "store.options.two_phase=true")) {
       run.awaitLoad();
       await().atMost(Duration.ofMinutes(2)).until(() -> holdAPrepare(run));
       try (Program unused = run.killAndRestart("worker-1", () -> signalReplicas(run, "CONT"))) {
@@ -104,7 +104,14 @@ class BundledIngredientsIT {
   }
 
   private String signalReplicas(Run run, String signal) throws Exception {
-    String pids = run.member(2).get("pid") + " " + run.member(3).get("pid");
+    // A member's own process is the script that runs the server.
+    String pids =
+        Stream.of(run.member(2), run.member(3))
+            .flatMap(member -> ProcessHandle.of(member.get("pid").asLong()).stream())
+            .flatMap(ProcessHandle::descendants)
+            .filter(child -> child.info().command().orElse("").endsWith("mysqld"))
+            .map(server -> Long.toString(server.pid()))
+            .collect(Collectors.joining(" "));
     return Program.start(dir, "sh", "-c", "kill -s " + signal + " " + pids).expect(0);
   }
 
