@@ -538,6 +538,28 @@ class InjectorTest {
   }
 
   @Test
+  @KnownIssue(
+      value = "a rejoin takes up no fault that has after or until",
+      failsWith = "what is down after the rejoin")
+  void aRestartTakesUpALastingFaultThatCameAfterAnother() throws IOException {
+    Injector first =
+        start(
+            """
+            faults = [{at='1s', action='chore', target='member-1'},
+                      {at='1s', after='previous', action='pause', target='member-2', for='60s'}]
+            store = {kind = 'etcd', endpoints = ['a:1', 'b:2'], commands = {chore = 'true', pause = 'STOP', resume = 'START'}}
+            """);
+    for (long millis = 1000; millis <= 7000; millis += 1000) {
+      advance(first, millis);
+    }
+    assertThat(first.down()).containsExactly("member-2");
+
+    try (Injector second = restartAt(9000)) {
+      assertThat(second.down()).as("what is down after the rejoin").contains("member-2");
+    }
+  }
+
+  @Test
   void aFailoverThatALoneEndpointsServiceHasAcceptedIsNotOrderedAgain() throws IOException {
     oneEndpoint = true;
     strike("failover", "failover = 'cd \"%s\"; echo order >>orders'".formatted(dir));

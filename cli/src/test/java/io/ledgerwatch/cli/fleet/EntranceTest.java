@@ -8,6 +8,7 @@ import io.ledgerwatch.cli.node.Greeting.Stage;
 import io.ledgerwatch.cli.node.Identity;
 import io.ledgerwatch.cli.node.Panel;
 import io.ledgerwatch.cli.node.RunMark.Word;
+import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -119,6 +120,17 @@ class EntranceTest {
     assertThat(back("b", OLD).hear(allBack)).contains(OLD);
     store = Word.DOES_NOT_HOLD;
     assertThatThrownBy(() -> back("b", OLD).hear(allBack)).hasMessage(Entrance.UNMARKED);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a replaced founder takes waiting hosts for idle ones",
+      failsWith = "claims of a prefix that its own run holds")
+  void aReplacedFounderThatComesBackWithTheOthersClaimsNothing() {
+    store = Word.HOLDS;
+    fresh("a").hear(Map.of("b", waits(OLD), "c", waits(OLD), "d", waits(OLD), "e", waits(OLD)));
+
+    assertThat(claims).as("claims of a prefix that its own run holds").isZero();
   }
 
   @Test

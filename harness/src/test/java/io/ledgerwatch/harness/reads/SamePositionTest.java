@@ -11,6 +11,7 @@ import io.ledgerwatch.audit.WrongReads.How;
 import io.ledgerwatch.audit.WrongReads.Row;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +64,16 @@ class SamePositionTest {
     IntStream.range(0, 5).forEach(i -> beat());
 
     thatIsRightIfAnotherTransferPutTheBalanceBack();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a missing leg is excused once its position is collected",
+      failsWith = "the missing leg is excused")
+  void aMissingLegStaysInDoubtOnceItsPositionIsGone() {
+    store.collectedBelow = store.commit(Map.of(ACCOUNT, Decimal.bytes(90)));
+
+    assertThat(answer().clears()).as("the missing leg is excused").isFalse();
   }
 
   private void leaveTheLegOut() {

@@ -18,6 +18,8 @@ import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.harness.sim.schedule.RunSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
+import io.ledgerwatch.harness.sim.store.Mode;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -114,7 +116,32 @@ class OutageSimulationTest {
     Schedules.requireAllHold(3, seed -> new Out(seed, Trouble.ACCOUNTS_LOCKED));
   }
 
+  @Test
+  @KnownIssue(value = "workers that are refused look cut off", failsWith = "the store's share")
+  void soItIsIfOnlyTheWorkersAreRefused() {
+    Schedules.requireAllHold(2, seed -> new Out(seed, Trouble.WORKERS_REFUSED));
+  }
+
+  @Test
+  @KnownIssue(value = "a transfer that avoids the shard ends it", failsWith = "the store's share")
+  void oneShardsOutageCountsWhole() {
+    Schedules.requireAllHold(
+        2, Schedules.withModes(seed -> new Out(seed, Trouble.ONE_SHARD), Mode.SHARDS));
+  }
+
+  @Test
+  @KnownIssue(value = "no node can see that the store is up", failsWith = "the store's share")
+  void theStoreIsNotBlamedIfAllWhoCanLeadAreCutOff() {
+    Schedules.requireAllHold(2, seed -> new Out(seed, Trouble.ALL_ARE_CUT_OFF));
+  }
+
   private enum Trouble {
+    /** The store refuses the workers' connections, and serves the auditors'. */
+    WORKERS_REFUSED,
+    /** Only the first of two shards is out. */
+    ONE_SHARD,
+    /** The store is never out, but every node is cut off from it and all else. */
+    ALL_ARE_CUT_OFF,
     /** Only the accounts are out, as behind a table's lock. A read of them fails after 3 s. */
     ACCOUNTS_LOCKED,
     /** The store is out for 2.2 s, and the log nodes are killed after 0.9 s. */
@@ -149,6 +176,8 @@ class OutageSimulationTest {
 
     boolean hangs() {
       return this == ACCOUNTS_LOCKED
+          || this == WORKERS_REFUSED
+          || this == ONE_SHARD
           || this == BRIEF
           || this == ROUNDS_HANG
           || this == TRICKLE_HANGS;
@@ -182,6 +211,10 @@ class OutageSimulationTest {
             }
             if (trouble == Trouble.ALL_STARVE) {
               Specs.nodes(spec).forEach(node -> starve(world.node(node), 1500));
+              return;
+            }
+            if (trouble == Trouble.ALL_ARE_CUT_OFF) {
+              Specs.nodes(spec).forEach(this::cutOff);
               return;
             }
             if (trouble == Trouble.LOG_IS_CUT_OFF) {
@@ -228,7 +261,7 @@ class OutageSimulationTest {
 
     private long outMillis() {
       return switch (trouble) {
-        case WORKERS_STARVE, ALL_STARVE, LOG_IS_CUT_OFF, WORKER_IS_CUT_OFF -> 0;
+        case WORKERS_STARVE, ALL_STARVE, LOG_IS_CUT_OFF, WORKER_IS_CUT_OFF, ALL_ARE_CUT_OFF -> 0;
         case BRIEF -> 600;
         case ROUNDS_HANG -> 900;
         case TRICKLE_HANGS -> 2000;
@@ -297,9 +330,15 @@ class OutageSimulationTest {
 
         @Override
         public CompletableFuture<LatestRows> readLatest(long[] keys) {
-          boolean ofAccounts =
-              LongStream.of(keys).anyMatch(key -> Keys.table(key) == Keys.ACCOUNTS);
-          if (!out || (trouble == Trouble.ACCOUNTS_LOCKED && !ofAccounts)) {
+          boolean struck =
+              switch (trouble) {
+                case ACCOUNTS_LOCKED ->
+                    LongStream.of(keys).anyMatch(key -> Keys.table(key) == Keys.ACCOUNTS);
+                case WORKERS_REFUSED -> spec.workerNodes().contains(node.self());
+                case ONE_SHARD -> LongStream.of(keys).anyMatch(partitions().get(0)::contains);
+                default -> true;
+              };
+          if (!out || !struck) {
             return afterThePause(() -> super.readLatest(keys));
           }
           if (trouble == Trouble.ADAPTER_HOLDS_BACK) {
@@ -331,7 +370,11 @@ class OutageSimulationTest {
               .sum();
       long seen = outMillis() - (trouble == Trouble.ALL_FREEZE ? FROZEN_MILLIS : 0);
       long tolerance = seen == 0 ? 0 : 500;
-      require(Math.abs(stores - seen) <= tolerance, Invariant.NO_FALSE_ALARM, "" + outages, report);
+      require(
+          Math.abs(stores - seen) <= tolerance,
+          Invariant.NO_FALSE_ALARM,
+          "the store's share is " + stores + " ms of " + outages,
+          report);
     }
   }
 }

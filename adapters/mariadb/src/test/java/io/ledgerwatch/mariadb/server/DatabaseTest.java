@@ -3,6 +3,7 @@ package io.ledgerwatch.mariadb.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ledgerwatch.testing.KnownIssue;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
@@ -50,10 +51,18 @@ class DatabaseTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"account, 1, false", "account, 1000000, false", "receipt, 1, false", "bank, 3, true"})
+  @CsvSource({"account, 1, false", "receipt, 1, false", "bank, 3, true"})
   void rowsAreGoneOnlyIfAllTablesAreMissing(String table, int looksAway, boolean gone)
       throws SQLException {
     assertThat(countsAsGone(table, looksAway)).isEqualTo(gone);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "one dropped table is taken for a slow swap",
+      failsWith = "gone, as it never comes back")
+  void theRowsOfOneTableThatStaysAwayAreGone() throws SQLException {
+    assertThat(countsAsGone("account", 1_000_000)).as("gone, as it never comes back").isTrue();
   }
 
   @Test
