@@ -15,7 +15,9 @@ A model that wrote none of them read every existing test that was changed after 
 | `OwnTotalSimulationTest`, a refused total | No. The reason's words changed. | **It was looser,** since it matched only the end of the reason. It now also requires the reason's code. |
 | `IngredientsTest`, two refusals | No. They moved from the plan's reader to the checks before a run. | Yes. The inputs and messages are the same, and `Preflight` calls those checks. |
 | `ReorderingFollowerSimulationTest` | Its one seed no longer reaches the sentence that it required. | Yes. Three seeds must pass the whole judge, and at least one must still have that sentence. |
-| the known issue in `PaymentSimulationTest` | Its seed no longer showed the bug. | Yes. It keeps that seed and its assertion, and has three more seeds. |
+| the known issue in `PaymentSimulationTest` | Its seed no longer showed the bug. | Yes. It keeps that seed and its assertion, and has three more seeds. The bug was then mended, and the mark came off. |
+| `OperationSimulationTest`, a sound store whatever fails | It hoped that one of its 18 seeds would change the leader. | Yes. The seeds and their judge are the same, and a new case forces the changes of leader. |
+| `TopicReaderTest`, `ReaderNodeTest` | No. | **Stricter.** Every sound case must also end with no overdue or stale row. |
 | `ReportFilesTest` | No. The figure that it required is gone, and was never released. | Yes, for what is left. |
 | `BundledIngredientsIT` and `IngredientsIT`, every ingredient must work | Yes. They raced the ingredients against a count of commits. | Yes. The counts of commits and the assertions are the same. An ingredient now has two minutes in which to work. |
 | `BundledIngredientsIT`, prepared transfers | Yes. It hoped that a timed kill would meet one. | **Stricter.** The kill waits until the server shows a waiting `XA PREPARE`. |
@@ -25,3 +27,5 @@ A model that wrote none of them read every existing test that was changed after 
 | `JournalOnServers` | Its bank had three accounts, and one case inserts account 7. | Yes. No assertion changed. |
 | `StatementSimulationTest`, `OutageSimulationTest`, `LossSchedule`, `LedgersOnServers`, `FailoverTest`, `LoggedStatementTest`, `CampaignPartsTest` | No. | Yes. They only gained cases or assertions. |
 | `GroupOperatorTest`, `CommitReaderTest`, `GtidOrderTest`, `LackedTransfersTest`, `PlanFileTest`, `ViaTest`, `TrialsIT`, `TrendCommandTest`, `VerdictsTest`, `WorkerReadsTest`, `CampaignPageTest`, `SealTest` and their helpers | No. | Yes. Only their fixtures followed a changed type, or got addresses that resolve. |
+
+This review also changed one case of `DatabaseTest`. It required that a table which never comes back is not called gone, which is an open bug. It now requires the right answer, and is marked as a known issue.

@@ -28,6 +28,9 @@ Since 0.6.0:
 - [Stale balances passed on a store that promises fresh reads](stale-balance-on-a-fresh-store.md)
 - [A slow fault damaged a further table, and the run passed](statements-closed-before-a-late-fault.md)
 - [`wipe` deleted the files of a running member](wipe-raced-the-supervisor.md)
+- [A Kafka topic passed with an old value as a row's last record](kafka-lone-repeat.md)
+- [A Kafka record of no commit passed at the end of a run](kafka-unannounced-row-at-the-close.md)
+- [At a low rate no retry raced its original](no-race-at-a-low-rate.md)
 
 Since 0.4.0, by harm alone:
 
@@ -332,6 +335,7 @@ Since 0.6.0:
 - [Two sound members were blamed for one that came back empty](sound-members-blamed-for-an-empty-one.md)
 - [Write skew was dropped if another violation followed](write-skew-before-another-bug.md)
 - [Write skew was never reported while a log group had no quorum](write-skew-with-no-quorum.md)
+- [One flaw gave two entries if its second strike looked like a wrong amount](missing-leg-then-wrong-amount.md)
 
 Since 0.4.0, by harm alone:
 
