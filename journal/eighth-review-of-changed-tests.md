@@ -20,7 +20,7 @@ A model that wrote none of them read every existing test that was changed after 
 | `TopicReaderTest`, `ReaderNodeTest` | No. | **Stricter.** Every sound case must also end with no overdue or stale row. |
 | `ReportFilesTest` | No. The figure that it required is gone, and was never released. | Yes, for what is left. |
 | `BundledIngredientsIT` and `IngredientsIT`, every ingredient must work | Yes. They raced the ingredients against a count of commits. | Yes. The counts of commits and the assertions are the same. An ingredient now has two minutes in which to work. |
-| `BundledIngredientsIT`, prepared transfers | Yes. It hoped that a timed kill would meet one. | **Stricter.** The kill waits until the server shows a waiting `XA PREPARE`. |
+| `BundledIngredientsIT`, prepared transfers | Yes. It hoped that a timed kill would meet one. | **Stricter.** The kill waits until the server shows a waiting `XA PREPARE`. It has the example's rate in place of `"max"`, which only served to make that likely. |
 | `JournalRunsIT`, three plain runs | Yes. They needed 30 commits within 3 s of a busy machine. | **Stricter in count, looser in pace.** Each needs over 300 commits, but `pass.min_load` is now 0 in them. That is left, since a pace is what made them depend on the clock. |
 | `JournalRunsIT`, MariaDB's kill | Yes. It required a pass of a server that can crash by its own bug. | **The assertions are the same, but the server does less.** With `innodb_force_recovery = 2` it purges nothing, so this test no longer has a journal beside a purge after a crash. |
 | `PromisesIT` | No. | Yes. It only has more lanes. The promise check only prints more. |
