@@ -70,7 +70,11 @@ final class MongoWriter implements Writer {
             Documents.anyOf(names), names.size(), Client.readConcern(options.latestReads()));
     Map<String, byte[]> values = new HashMap<>();
     found.rows().forEach(row -> values.put(row.name(), row.value()));
-    OptionalInt source = member(Client.lastToAnswer());
+    // A router names no member, but every copy must have a snapshot's rows at its time.
+    OptionalInt source =
+        options.sharded() && found.at().isPresent()
+            ? OptionalInt.of(0)
+            : member(Client.lastToAnswer());
     for (String name : names) {
       into.add(values.get(name), 0, 0);
       if (source.isPresent()) {

@@ -1,5 +1,6 @@
 package io.ledgerwatch.mongodb;
 
+import io.ledgerwatch.api.Promise;
 import io.ledgerwatch.api.ShardLayout;
 import io.ledgerwatch.api.Sharding;
 import io.ledgerwatch.api.Store;
@@ -10,6 +11,7 @@ import io.ledgerwatch.api.kit.Retry;
 import io.ledgerwatch.api.kit.ShardedStore;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -61,6 +63,15 @@ final class ShardedCluster implements Sharding {
             new MongoWriter(routers, primaries, settings),
             () -> requireSame(ticked, tick(routers)),
             options.inFlight()) {
+          @Override
+          public Set<Promise> promises() {
+            Set<Promise> all = new HashSet<>(super.promises());
+            if (options.freshReads()) {
+              all.add(Promise.FRESH_READS);
+            }
+            return all;
+          }
+
           @Override
           public void close() {
             super.close();
