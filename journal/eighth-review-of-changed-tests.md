@@ -28,4 +28,4 @@ A model that wrote none of them read every existing test that was changed after 
 | `StatementSimulationTest`, `OutageSimulationTest`, `LossSchedule`, `LedgersOnServers`, `FailoverTest`, `LoggedStatementTest`, `CampaignPartsTest` | No. | Yes. They only gained cases or assertions. |
 | `GroupOperatorTest`, `CommitReaderTest`, `GtidOrderTest`, `LackedTransfersTest`, `PlanFileTest`, `ViaTest`, `TrialsIT`, `TrendCommandTest`, `VerdictsTest`, `WorkerReadsTest`, `CampaignPageTest`, `SealTest` and their helpers | No. | Yes. Only their fixtures followed a changed type, or got addresses that resolve. |
 
-This review also changed one case of `DatabaseTest`. It required that a table which never comes back is not called gone, which is an open bug. It now requires the right answer, and is marked as a known issue.
+This review also changed two assertions that required an open bug's wrong answer. `DatabaseTest` required that a table which never comes back is not called gone. `IngredientDrawTest` required that a seed with no planned rate needs no number of transfers. Each now requires the right answer, and is marked as a known issue.

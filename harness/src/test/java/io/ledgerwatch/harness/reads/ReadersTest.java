@@ -29,6 +29,7 @@ import io.ledgerwatch.harness.reads.MisreadStore.Misread;
 import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.engine.World;
+import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -866,6 +867,38 @@ class ReadersTest {
     run(3000);
 
     assertThat(found).isNotEmpty().allMatch(reads -> reads.rows().get(0).key() == slot);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a reader that dies does not hand its backlog on",
+      failsWith = "the wrong read in the backlog")
+  void soIsOneWhoseReadersRestart() {
+    sharded = false;
+    start(1, CopyKind.MEMBER, false);
+    transfer(100_000);
+    long slot = Streams.slotKey(Streams.id(0, 9), 0, 8);
+    long hidden = store.commit(Map.of(slot, "0 2 1 1".getBytes(US_ASCII)));
+    transfer(100_000);
+    store.misread = (copy, key, asked) -> key == slot ? Math.min(asked, hidden - 1) : asked;
+    NODES.forEach(node -> world.node(node).kill());
+    NODES.forEach(this::startNode);
+    run(4000);
+
+    assertThat(found).as("the wrong read in the backlog").isNotEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a backlog whose rows were refused after the load is never read again",
+      failsWith = "the backlogs that are still owed")
+  void aBacklogThatWasRefusedIsReadOnceTheCopyAnswers() {
+    aBacklogAfterTheLoadStaysOwedIfTheCopyRefusesToGiveItsRows();
+    run(10_000);
+
+    assertThat(facts.areas())
+        .as("the backlogs that are still owed")
+        .noneMatch(AreaReading::owesABacklog);
   }
 
   @Test
