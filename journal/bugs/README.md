@@ -31,6 +31,8 @@ Since 0.6.0:
 - [A Kafka topic passed with an old value as a row's last record](kafka-lone-repeat.md)
 - [A Kafka record of no commit passed at the end of a run](kafka-unannounced-row-at-the-close.md)
 - [At a low rate no retry raced its original](no-race-at-a-low-rate.md)
+- [No MongoDB secondary or follower was asked for its sum](mongodb-members-not-summed.md)
+- [Stale reads through a router passed](mongodb-reads-through-routers.md)
 
 Since 0.4.0, by harm alone:
 
