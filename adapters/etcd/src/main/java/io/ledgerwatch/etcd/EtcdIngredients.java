@@ -1,11 +1,13 @@
 package io.ledgerwatch.etcd;
 
 import com.google.protobuf.Message;
+import io.etcd.jetcd.api.CompactionRequest;
 import io.etcd.jetcd.api.KVGrpc;
 import io.etcd.jetcd.api.LeaseGrpc;
 import io.etcd.jetcd.api.MaintenanceGrpc;
 import io.etcd.jetcd.api.TxnRequest;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.api.IngredientSupport;
 import io.ledgerwatch.api.StoreException;
@@ -91,7 +93,8 @@ final class EtcdIngredients implements IngredientSupport {
                 member
                     .call(KVGrpc.getRangeMethod(), EtcdPins.all(keys).build(), EtcdConnection.QUICK)
                     .getKvsList());
-        calls(ingredient, requests.words(newest), pinned).forEach(call -> send(member, call));
+        calls(ingredient, requests.words(newest), pinned)
+            .forEach(call -> send(member, call, pinned));
         return true;
       }
 
@@ -102,11 +105,16 @@ final class EtcdIngredients implements IngredientSupport {
     };
   }
 
-  private static void send(EtcdConnection member, Call call) {
+  private static void send(EtcdConnection member, Call call, long pinned) {
     try {
       member.call(call.method, call.request, EtcdConnection.SLOW);
     } catch (StoreException e) {
-      if (!call.mayFail) {
+      // Whoever moves a pin may compact up to it first, and with a short history always does.
+      boolean doneAlready =
+          call.request instanceof CompactionRequest compaction
+              && compaction.getRevision() == pinned
+              && EtcdConnection.code(e) == Status.Code.OUT_OF_RANGE;
+      if (!call.mayFail && !doneAlready) {
         throw e;
       }
     }

@@ -51,6 +51,7 @@ final class FakeEtcd implements AutoCloseable {
   volatile boolean tellsStatus = true;
   volatile boolean noSpace;
   volatile boolean frozen;
+  volatile Status compaction = Status.PERMISSION_DENIED;
 
   /** Whether another member answers the reads of a range of rows, as behind a balancer. */
   volatile boolean balances;
@@ -153,7 +154,7 @@ final class FakeEtcd implements AutoCloseable {
 
     @Override
     public void compact(CompactionRequest request, StreamObserver<CompactionResponse> out) {
-      out.onError(Status.PERMISSION_DENIED.asException());
+      out.onError(compaction.asException());
     }
   }
 
