@@ -174,7 +174,7 @@ final class IngredientRunner implements AutoCloseable {
       if (idle.contains(one.name()) && (one.worked() > 0 || stoodBy.contains(one.name()))) {
         audit.accept(Exercise.worked(one.name()));
       } else if (idle.contains(one.name()) && one.failed() > 0) {
-        audit.accept(Exercise.failed(one.name(), one.error()));
+        audit.accept(Exercise.failed(one.name(), one.failed(), one.error()));
       }
     }
   }

@@ -39,6 +39,19 @@ class IngredientsTest {
         .hasMessageContaining("\"ours\" does not go with \"vacuum\"");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "mysql, functional-index, add-column-in-place",
+    "mysql, multi-valued-index, add-column-in-place",
+    "mariadb, hashed-unique-key, rebuild-in-place"
+  })
+  void aJobIsRefusedBesideAShapeUnderWhichItCannotWork(String store, String shape, String job) {
+    String plan = "store.kind='%s'\ningredients.use=['%s', '%s']".formatted(store, shape, job);
+
+    assertThatThrownBy(() -> validate(PlanFile.of("plan", plan).plan()))
+        .hasMessageContaining("\"%s\" does not go with \"%s\"".formatted(shape, job));
+  }
+
   @Test
   void whatComesAlongMustBeMarkedForATeamsOwnClusterToo() {
     PlanFile file =

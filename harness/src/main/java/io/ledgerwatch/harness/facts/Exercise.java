@@ -22,14 +22,14 @@ import java.util.stream.Stream;
  *
  * @param ingredients the names of the spellings, jobs and statements that must work
  * @param worked those that have
- * @param errors of each that has failed before it worked, one of the store's messages
+ * @param errors of each that has failed before it worked, the store's latest message
  * @param transfers how many must commit, however long that takes
  * @param jobs whether the host that repeats the jobs was there to the end of the load
  */
 public record Exercise(
     List<String> ingredients,
     List<String> worked,
-    Map<String, String> errors,
+    Map<String, Failure> errors,
     long transfers,
     Jobs jobs)
     implements Part<Exercise> {
@@ -40,6 +40,12 @@ public record Exercise(
     NONE,
     BEGUN,
     SEEN_THROUGH
+  }
+
+  /** The store's message, when an ingredient had failed so many times. */
+  public record Failure(long times, String message) {
+    private static final Comparator<Failure> ORDER =
+        Comparator.comparingLong(Failure::times).thenComparing(Failure::message);
   }
 
   public static Facts of(Jobs jobs) {
@@ -55,10 +61,9 @@ public record Exercise(
     return Facts.of(new Exercise(List.of(), List.of(ingredient), Map.of(), 0, Jobs.NONE));
   }
 
-  public static Facts failed(String ingredient, String error) {
-    return Facts.of(
-        new Exercise(
-            List.of(), List.of(), Map.of(ingredient, Explanation.printable(error)), 0, Jobs.NONE));
+  public static Facts failed(String ingredient, long times, String error) {
+    Failure failure = new Failure(times, Explanation.printable(error));
+    return Facts.of(new Exercise(List.of(), List.of(), Map.of(ingredient, failure), 0, Jobs.NONE));
   }
 
   /** The ingredients that have yet to work. */
@@ -70,9 +75,10 @@ public record Exercise(
   public List<Reason> shortfall(long committed) {
     List<String> texts = new ArrayList<>();
     for (String name : idle()) {
+      Failure failure = errors.get(name);
       texts.add(
-          errors.containsKey(name)
-              ? "The ingredient \"%s\" failed every time: %s".formatted(name, errors.get(name))
+          failure != null
+              ? "The ingredient \"%s\" failed every time: %s".formatted(name, failure.message())
               : "The ingredient \"%s\" never ran, or never had anything to work on."
                   .formatted(name));
     }
@@ -96,9 +102,9 @@ public record Exercise(
   @Override
   public Exercise merge(Exercise other) {
     List<String> done = union(worked, other.worked);
-    Map<String, String> both = new TreeMap<>(errors);
+    Map<String, Failure> both = new TreeMap<>(errors);
     other.errors.forEach(
-        (name, error) -> both.merge(name, error, BinaryOperator.maxBy(Comparator.naturalOrder())));
+        (name, error) -> both.merge(name, error, BinaryOperator.maxBy(Failure.ORDER)));
     done.forEach(both::remove);
     return new Exercise(
         union(ingredients, other.ingredients),

@@ -70,8 +70,10 @@ class ProverTest {
   @Test
   void anIngredientThatNeverWorkedAndTooFewTransfersEachBarAPass() {
     close.keeper.learn(Exercise.owing(List.of("vacuum", "merge", "reindex"), 101));
-    close.keeper.learn(Exercise.failed("merge", "busy"));
-    close.keeper.learn(Exercise.failed("reindex", "no lock"));
+    close.keeper.learn(Exercise.failed("merge", 1, "busy"));
+    close.keeper.learn(Exercise.failed("reindex", 1, "no member takes writes"));
+    close.keeper.learn(Exercise.failed("reindex", 3, "no lock"));
+    close.keeper.learn(Exercise.failed("reindex", 2, "timed out"));
     close.keeper.learn(Exercise.worked("merge"));
 
     assertThat(close.finish(2).orElseThrow().reasons().toString())
