@@ -176,9 +176,11 @@ final class Handshake extends ByteToMessageDecoder {
     context.close();
   }
 
-  private static GeneralSecurityException refusal(ByteBuf unread) {
+  private GeneralSecurityException refusal(ByteBuf unread) {
     unread.skipBytes(unread.readableBytes());
-    return new GeneralSecurityException("it does not know this run's secret");
+    return new GeneralSecurityException(
+        "it does not know this run's secret"
+            + (direct ? ", or a relay or a NAT rule has changed the connection's addresses" : ""));
   }
 
   private static String name(byte[] greeting) {
