@@ -15,6 +15,7 @@ import io.ledgerwatch.api.Store;
 import io.ledgerwatch.api.StoreAdapter;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.mariadb.binlog.Binlog;
@@ -104,10 +105,20 @@ abstract class ReplicatedServers {
     adapter.release(settings);
   }
 
-  @Test
-  void aLedgersSessionHasTheServersTimeZoneAndCountsOnlyChangedRows() {
+  /** Where we update the balances, an update that changed nothing must not look like a conflict. */
+  @ParameterizedTest
+  @CsvSource({"CUSTOM, 0", "CONDITIONAL, 1", "RELATIVE, 1"})
+  void aLedgersSessionHasTheServersTimeZoneAndItsStylesCountOfRows(Style style, int count) {
+    StoreSettings plan =
+        new StoreSettings(
+            settings.endpoints(),
+            settings.prefix(),
+            settings.owned(),
+            settings.options(),
+            Map.of(),
+            style);
     MariaServer server =
-        MariaServer.all(product, settings.withOptions(Map.of("setup", "/bank.sql"))).get(0);
+        MariaServer.all(product, plan.withOptions(Map.of("setup", "/bank.sql"))).get(0);
     sql(0, "SET GLOBAL time_zone = '+13:00'");
     try {
       Optional<String> seen =
@@ -119,7 +130,7 @@ abstract class ReplicatedServers {
                     Sql.execute(on, "UPDATE ledgerwatch.account SET balance = 100 WHERE id = 3");
                     return Sql.text(on, "SELECT concat(row_count(), ' ', @@time_zone)");
                   });
-      assertThat(seen).contains("0 +13:00");
+      assertThat(seen).contains(count + " +13:00");
     } finally {
       sql(0, "SET GLOBAL time_zone = DEFAULT");
     }

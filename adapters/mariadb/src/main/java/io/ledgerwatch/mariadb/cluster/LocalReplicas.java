@@ -100,7 +100,8 @@ final class LocalReplicas implements Formation {
     Options.Login admin = new Options.Login(Logins.ADMIN, servers.get(0).login().password());
     for (int i = 0; i < MEMBERS; i++) {
       Endpoint direct = new Endpoint("127.0.0.1", ports[i]);
-      MariaServer server = new MariaServer(direct, admin, Optional.empty(), false, site.options());
+      MariaServer server =
+          new MariaServer(direct, admin, Optional.empty(), false, site.options(), false);
       managed.add(
           new TendedServer(
               ClusterSite.name(i), fronts[i], server, orders(i), HaltNote.of(site.folder(i))));

@@ -1,6 +1,7 @@
 package io.ledgerwatch.mariadb.server;
 
 import io.ledgerwatch.api.StoreSettings;
+import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.kit.ClientTls;
 import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Options;
@@ -25,13 +26,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tls whom to trust, if the plan asks for TLS
  * @param prefersTls whether, failing that, to encrypt unverified if the server offers it
+ * @param countsChangedRows whether {@code ROW_COUNT()} leaves out rows that matched and stayed the
+ *     same, as a ledger's own function expects. Where we update balances, a count of 0 must mean no
+ *     match, or an update that the store swallowed would pass for a conflict.
  */
 public record MariaServer(
     Endpoint endpoint,
     Options.Login login,
     Optional<ClientTls> tls,
     boolean prefersTls,
-    MariaOptions options) {
+    MariaOptions options,
+    boolean countsChangedRows) {
 
   static final String SQL_MODE = "'STRICT_ALL_TABLES,NO_ENGINE_SUBSTITUTION,NO_AUTO_VALUE_ON_ZERO'";
 
@@ -80,8 +85,11 @@ public record MariaServer(
     Options.Login login = options.all().login().orElse(new Options.Login("root", ""));
     Optional<ClientTls> tls = settings.owned() ? Optional.empty() : ClientTls.of(options.all());
     boolean prefersTls = !settings.owned() && options.all().text("tls").isEmpty();
+    boolean countsChangedRows = settings.style() == Style.CUSTOM;
     return Endpoint.parse(settings.endpoints()).stream()
-        .map(endpoint -> new MariaServer(endpoint, login, tls, prefersTls, options))
+        .map(
+            endpoint ->
+                new MariaServer(endpoint, login, tls, prefersTls, options, countsChangedRows))
         .toList();
   }
 
@@ -150,11 +158,11 @@ public record MariaServer(
     return options
         .all()
         .writeEndpoint()
-        .map(other -> new MariaServer(other, login, tls, prefersTls, options));
+        .map(other -> new MariaServer(other, login, tls, prefersTls, options, countsChangedRows));
   }
 
   public MariaServer as(Options.Login other) {
-    return new MariaServer(endpoint, other, tls, prefersTls, options);
+    return new MariaServer(endpoint, other, tls, prefersTls, options, countsChangedRows);
   }
 
   /** Does some work on a connection of its own. */
@@ -203,9 +211,7 @@ public record MariaServer(
     properties.setProperty("socketTimeout", Long.toString(limit.toMillis()));
     properties.setProperty("allowMultiQueries", Boolean.toString(options.oneString()));
     properties.setProperty("allowLocalInfile", "false");
-    // A user's routines must get the server's own ROW_COUNT(), which counts only changed rows.
-    properties.setProperty(
-        "useAffectedRows", Boolean.toString(options.all().text("setup").isPresent()));
+    properties.setProperty("useAffectedRows", Boolean.toString(countsChangedRows));
     // Without TLS, MySQL's default login sends the password under a key that the server gives.
     properties.setProperty("allowPublicKeyRetrieval", Boolean.toString(mayStreamInClear()));
     if (tls.isPresent()) {

@@ -85,7 +85,7 @@ public final class TendedCluster implements AutoCloseable {
   public MariaServer admin(int member) {
     MariaServer run = servers().get(member);
     Options.Login login = new Options.Login(Logins.ADMIN, run.login().password());
-    return new MariaServer(run.endpoint(), login, Optional.empty(), false, run.options());
+    return new MariaServer(run.endpoint(), login, Optional.empty(), false, run.options(), false);
   }
 
   /** Waits for a member that lets the run write. */
