@@ -169,6 +169,33 @@ class TriggerJournalTest extends OnASharedServer {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE VIEW account AS TABLE kept",
+        "CREATE VIEW account AS TABLE kept; DROP TRIGGER ledgerwatch_journal ON kept",
+        "CREATE TABLE account (LIKE kept INCLUDING ALL) PARTITION BY RANGE (id); ALTER TABLE account ATTACH PARTITION kept DEFAULT"
+      })
+  void aTableThatIsKeptBehindItsOldNameHasEachWriteListedOnce(String change) throws SQLException {
+    StoreSettings settings = server.settings("behind/").withOptions(Map.of("journal", "true"));
+    ADAPTER.claim(settings, NEEDS);
+    try (Bank bank = new Bank(ADAPTER.open(settings))) {
+      bank.store().fill(new KeyRange(0, 2), "100".getBytes(UTF_8)).join();
+      server.execute("SET search_path = behind; ALTER TABLE account RENAME TO kept; " + change);
+      server.execute("ALTER TABLE account OWNER TO postgres");
+      server.execute("RESET search_path");
+
+      bank.insist(HEARTBEAT, "1");
+      assertThat(bank.put(0, "100", "80")).isEqualTo(Commits.Status.COMMITTED);
+      bank.insist(HEARTBEAT, "2");
+      assertThat(bank.changes("primary", 1).stream().filter(one -> one.key() != HEARTBEAT))
+          .containsExactly(new Bank.Change(3, 0, "100", "80"));
+    } finally {
+      server.execute("DROP SCHEMA behind CASCADE");
+      ADAPTER.release(settings);
+    }
+  }
+
   @Test
   void aReadersAddressThatLeadsToThePrimaryIsReadAndTakesNoWrite() throws Exception {
     StoreSettings settings = server.settings("alone/").withOptions(Map.of("journal", "true"));

@@ -15,15 +15,26 @@ import java.util.stream.Collectors;
  * them back.
  */
 public record ListingTriggers(SchemaNames layout) {
+  /** The table that has a name, or the one table under the view that has taken that name. */
+  private static final String TABLE_BEHIND =
+      """
+      coalesce((SELECT min(refobjid) FROM pg_rewrite r JOIN pg_depend ON objid = r.oid
+        WHERE ev_class = to_regclass(%1$s) AND rulename = '_RETURN' AND refobjid <> ev_class
+          AND classid = 'pg_rewrite'::regclass AND refclassid = 'pg_class'::regclass
+        HAVING min(refobjid) = max(refobjid)), to_regclass(%1$s)::oid)""";
+
   /**
    * It has the writer's rights, as a ledger's types and casts must never get the login's. A swap
-   * may leave it on a table that is not the bank's yet, or not any more.
+   * may leave it on a table that is not the bank's yet, or not any more. The name is tried first,
+   * which spares each row a query.
    */
   private static final String LISTER =
       """
       BEGIN
-        IF current_setting('ledgerwatch.filling', true) = 'on'
-            OR coalesce(pg_partition_root(TG_RELID), TG_RELID) IS DISTINCT FROM to_regclass(%5$s) THEN
+        IF current_setting('ledgerwatch.filling', true) = 'on' THEN
+          RETURN NULL;
+        ELSIF coalesce(pg_partition_root(TG_RELID), TG_RELID) = to_regclass(%5$s) THEN
+        ELSIF coalesce(pg_partition_root(TG_RELID), TG_RELID) IS DISTINCT FROM %6$s THEN
           RETURN NULL;
         END IF;
         IF OLD.%3$s = NEW.%3$s THEN
@@ -55,14 +66,25 @@ public record ListingTriggers(SchemaNames layout) {
 
   private static final List<Trigger> BOTH = List.of(OF_CHANGES, OF_INSERTS);
 
-  /** Neither statement waits for readers, or ends a standby's snapshots. */
+  /**
+   * A table that has become a partition must give up its own trigger before it can get its
+   * parent's. Only that step waits for readers, or ends a standby's snapshots. The parent is locked
+   * first, as writers lock it first.
+   */
   private static final String RESTORE_ONE =
       """
+      target := %1$s;
       SELECT tgenabled IN ('O', 'A') INTO fires FROM pg_trigger
-        WHERE tgrelid = to_regclass(%1$s) AND tgname = '%3$s';
-      IF fires OR to_regclass(%1$s) IS NULL THEN
-      ELSIF FOUND THEN ALTER TABLE %2$s ENABLE TRIGGER %3$s;
-      ELSE CREATE TRIGGER %3$s AFTER %4$s ON %2$s FOR EACH ROW %5$s EXECUTE FUNCTION %6$s();
+        WHERE tgrelid = target AND tgname = '%2$s';
+      IF fires OR target IS NULL THEN
+      ELSIF FOUND THEN EXECUTE format('ALTER TABLE %%s ENABLE TRIGGER %2$s', target);
+      ELSE
+        EXECUTE format('LOCK %%s IN SHARE ROW EXCLUSIVE MODE', target);
+        FOR part IN SELECT relid FROM pg_partition_tree(target) WHERE level > 0 ORDER BY level LOOP
+          EXECUTE format('DROP TRIGGER IF EXISTS %2$s ON %%s', part);
+        END LOOP;
+        EXECUTE format('CREATE TRIGGER %2$s AFTER %3$s ON %%s FOR EACH ROW %%s EXECUTE FUNCTION %%s()',
+          target, %4$s, %5$s);
       END IF;
       """;
 
@@ -97,19 +119,25 @@ public record ListingTriggers(SchemaNames layout) {
     List<String> tables = new ArrayList<>();
     for (SqlTable table : SqlTable.values()) {
       String name = SchemaNames.literal(layout.name(table));
+      String behind = TABLE_BEHIND.formatted(name);
       String body =
           LISTER.formatted(
               journal,
               Keys.table(table.key(0)),
               layout.quotedId(table),
               layout.quotedColumn(table),
-              name);
+              name,
+              behind);
       define(connection, lister(table) + "() RETURNS trigger", body);
-      tables.add("to_regclass(" + name + ")");
+      tables.add(behind);
       for (Trigger one : BOTH) {
         restoring.append(
             RESTORE_ONE.formatted(
-                name, layout.name(table), one.name, one.events, one.condition, lister(table)));
+                behind,
+                one.name,
+                one.events,
+                SchemaNames.literal(one.condition),
+                SchemaNames.literal(lister(table))));
       }
     }
     String drawing =
@@ -123,7 +151,7 @@ public record ListingTriggers(SchemaNames layout) {
     define(
         connection,
         restore() + " RETURNS void" + ownPath,
-        "DECLARE fires boolean; BEGIN " + restoring + " END");
+        "DECLARE fires boolean; target regclass; part regclass; BEGIN " + restoring + " END");
     Sql.execute(connection, "SELECT " + restore());
   }
 
