@@ -101,6 +101,29 @@ def a_wipe_that_was_cut_spares_files_that_came_later():
     assert member.found() == [3, 3]
 
 
+def a_wipe_empties_a_disk_that_is_mounted_in_the_folder():
+    member = Member(1).start()
+    sh(f"mount --mkdir -t tmpfs lab {member.data}/wal && mkdir {member.data}/wal/old")
+    (member.data / "wal/old/segment").write_text("rows")
+    member.stock()
+    member.step("wipe")
+    assert list(member.data.rglob("*")) == [member.data / "wal"]
+    member.step("restart")
+    member.require_well("the wipe")
+
+
+def a_wipe_that_fails_leaves_no_member_stopped():
+    member = Member(1).start()
+    sh(f"mount --bind {member.data}/log {member.data}/log")
+    pid = member.pid()
+    assert "could not be emptied" in member.step("wipe", 1)
+    assert state(pid) == "Z"
+    member.stock()
+    member.step("restart")
+    member.require_well("the wipe")
+    assert member.found() == [3, 3]
+
+
 def a_prefix_that_leads_to_another_member_is_refused():
     first, second = Member(1).start(), Member(2).start()
     (LAB / "hosts").write_text("192.0.2.1 db1\n192.0.2.2 db2\n")

@@ -56,27 +56,37 @@ destroy() {
   # A process that waits for a stopped child's exec never stops, and writes nothing either.
   within 5 is_still || true
   : >"$state/destroyed"
-  if [ "$1" = wipe ]; then
-    note wiping "$(cd "$data" && pwd -P)"
-    # A watchdog may replace a member that stands still, and the new one must not keep its files.
-    until empty && [ -z "$(member | grep -vFxf "$state/fault.killed" || true)" ]; do
-      begin_kill
-      within 5 is_still || true
-    done
-    rm "$state/wiping"
-  else
-    damage "${1#*-}"
-  fi
+  if [ "$1" = wipe ]; then wipe; else damage "${1#*-}"; fi
   finish_kill
 }
 
-empty() { find "$(cat "$state/wiping")/" -mindepth 1 -delete || fail "$data could not be emptied"; }
+wipe() {
+  note wiping "$(cd "$data" && pwd -P)"
+  while empty; do
+    # A watchdog may replace a member that stands still, and the new one must not keep its files.
+    if [ -z "$(member | grep -vFxf "$state/fault.killed" || true)" ]; then
+      rm "$state/wiping"
+      return
+    fi
+    begin_kill
+    within 5 is_still || true
+  done
+  finish_kill
+  fail "$data could not be emptied"
+}
+
+# A folder on which another disk is mounted cannot go, so it stays, empty.
+empty() {
+  find "$(cat "$state/wiping")/" ! -type d -delete || return 1
+  find "$(cat "$state/wiping")/" -mindepth 1 -type d -delete 2>/dev/null || true
+}
 
 # No server may start on half of its files. But files that someone has put there since are not ours.
+# A file that cannot be deleted must not keep the member stopped.
 finish_wipe() {
   [ -e "$state/wiping" ] || return 0
   if lives fault.killed || [ -z "$(find "$(cat "$state/wiping")/" -type f -cnewer "$state/wiping")" ]; then
-    empty
+    empty || true
   fi
   rm "$state/wiping"
 }
