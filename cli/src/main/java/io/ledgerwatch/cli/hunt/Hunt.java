@@ -92,6 +92,7 @@ public final class Hunt {
       Resumption.Taken taken =
           Resumption.take(folder, Charter.of(seeds, base, also, List.of()), base);
       Campaign campaign = new Campaign(file, seeds, also, settings);
+      taken.reopen(folder);
       campaign.resume(taken);
       return campaign.run(folder);
     }

@@ -21,9 +21,18 @@ final class Resumption {
   /**
    * What a campaign takes over from its earlier starts.
    *
+   * @param unlisted those of the results that have no line in the folder yet
    * @param release those of Ledgerwatch that have run its seeds, this one among them
    */
-  record Taken(List<RunResult> results, String release) {}
+  record Taken(List<RunResult> results, List<RunResult> unlisted, String release) {
+    /** This makes the campaign unfinished, so it comes once nothing can refuse it any more. */
+    void reopen(CampaignFolder out) throws IOException {
+      out.reopen();
+      for (RunResult failure : unlisted) {
+        System.out.print(out.add(failure));
+      }
+    }
+  }
 
   /**
    * Gives the results so far; none if the folder is new. A run that was under way counts if it had
@@ -34,7 +43,7 @@ final class Resumption {
   static Taken take(CampaignFolder out, Charter asked, Plan plan) throws IOException {
     Path dir = out.held().name();
     if (!CampaignParts.anyIn(List.of(dir))) {
-      return new Taken(List.of(), asked.release());
+      return new Taken(List.of(), List.of(), asked.release());
     }
     Charter begun = Charter.read(dir);
     if (!begun.seeds().equals(asked.seeds())
@@ -55,22 +64,21 @@ final class Resumption {
             "--resume: a fault of %s may still be in force, so no run starts".formatted(run));
       }
     }
-    out.reopen();
-    for (RunResult failure : unlisted.failures()) {
+    List<RunResult> failures = unlisted.failures();
+    for (RunResult failure : failures) {
       var unused = new RunProcess(out.held(), failure.name(), plan).settle();
-      System.out.print(out.add(failure));
       results.add(failure);
     }
     for (long seed : UnlistedRuns.in(dir, asked.seeds(), results).seeds()) {
       new RunProcess(out.held(), "seed-" + seed, plan).deleteIfClear();
     }
     if (begun.isLastOf(asked)) {
-      return new Taken(results, begun.release());
+      return new Taken(results, failures, begun.release());
     }
     System.err.printf(
         "--resume: the results so far are of %s, and the others will be of %s.%n",
         begun.release(), asked.release());
-    return new Taken(results, begun.release() + " and " + asked.release());
+    return new Taken(results, failures, begun.release() + " and " + asked.release());
   }
 
   /** A cluster whose members have just been restarted takes a while to answer. */

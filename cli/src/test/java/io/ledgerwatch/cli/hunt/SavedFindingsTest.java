@@ -143,6 +143,27 @@ class SavedFindingsTest {
     }
   }
 
+  @Test
+  void aResumeThatIsRefusedLeavesAFinishedNightAsItWas() throws IOException {
+    Path file = Files.writeString(dir.resolve("plan.toml"), "duration = '1s'");
+    CampaignFolder folder = new CampaignFolder(night);
+    List<RunResult> results = UnlistedRuns.in(night, CHARTER.seeds(), List.of()).failures();
+    var unused = folder.add(results.get(0));
+    folder.show(CHARTER.at(Charter.Stage.FINISHED), results, List.of());
+    String closed = Files.readString(night.resolve(CampaignFolder.RESULTS));
+    CampaignCommand resume =
+        CommandLine.populateCommand(
+            new CampaignCommand(),
+            file + "",
+            "--seeds=1",
+            "--resume",
+            "--out=" + night,
+            "--compare=" + dir.resolve("gone"));
+
+    assertThatThrownBy(resume::call).hasMessageContaining("gone");
+    assertThat(night.resolve(CampaignFolder.RESULTS)).hasContent(closed);
+  }
+
   @ParameterizedTest
   @CsvSource({"plan.toml, ''", "wiring.json, {", "identity, ''", "none, ''"})
   void aHostThatIsEmptyOrDamagedHidesNoViolation(String file, String text) throws IOException {
