@@ -425,7 +425,7 @@ public final class LossExaminer implements Examiner {
                                 ? reader.withSetbacks(
                                     views, found.first(), keeper.facts().part(Shown.NONE))
                                 : CompletableFuture.completedFuture(views))
-                    .thenCompose(views -> withALoneKeeper(found, views))
+                    .thenCompose(views -> withALoneKeeper(found, views, looks, due))
                     .thenCompose(
                         views ->
                             (closed
@@ -465,9 +465,11 @@ public final class LossExaminer implements Examiner {
 
   /**
    * A member that alone has an unverified transfer may have been deposed with it. It may also have
-   * gone back, and have taken it afterwards, unless its tokens rule that out or it takes no writes.
+   * gone back, and have taken it afterwards, unless its tokens or its slots rule that out, or it
+   * takes no writes.
    */
-  private CompletableFuture<List<Slot>> withALoneKeeper(Found found, List<Slot> views) {
+  private CompletableFuture<List<Slot>> withALoneKeeper(
+      Found found, List<Slot> views, List<Look> looks, Due due) {
     List<Slot> keepers =
         views.stream()
             .filter(slot -> layout.members().contains(slot.copy()) && holds(slot, found.first()))
@@ -480,11 +482,41 @@ public final class LossExaminer implements Examiner {
     }
     return uptimes
         .keptItsTail(keepers.get(0).copy(), verified.heartbeat())
+        .thenCompose(
+            kept ->
+                kept
+                    ? CompletableFuture.completedFuture(true)
+                    : lacksOnlyLaterOnes(keepers.get(0).copy(), found, looks, due))
         .thenApply(
             kept ->
                 views.stream()
                     .map(slot -> !kept && keepers.contains(slot) ? slot.perhapsTakenAlone() : slot)
                     .toList());
+  }
+
+  /**
+   * Whether a member has the heartbeats that the others missed, and every transfer that was sent
+   * before the loss began. The heartbeats alone would not do, as it may have applied them after it
+   * went back.
+   */
+  private CompletableFuture<Boolean> lacksOnlyLaterOnes(
+      String member, Found found, List<Look> looks, Due due) {
+    Map<Long, Long> earlier = new HashMap<>(due.decided());
+    earlier.putAll(found.totals().sentLater());
+    List<Look> intact =
+        looks.stream()
+            .filter(look -> look.copy().equals(member) && sides().isIntact(look.shown()))
+            .toList();
+    return auditors
+        .patience()
+        .some(loop, SLOTS_LIMIT, intact, look -> rings(look, KeyRange.table(Keys.RECEIPTS)))
+        .thenCompose(
+            read ->
+                Futures.all(
+                    read.values().stream().map(rings -> ledger.lost(rings, earlier)).toList()))
+        .thenApplyAsync(
+            lacked -> lacked.stream().anyMatch(loss -> loss.exact() && loss.transfers() == 0),
+            loop);
   }
 
   private boolean holds(Slot slot, Transfer transfer) {
