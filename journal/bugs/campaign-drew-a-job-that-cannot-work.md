@@ -8,6 +8,8 @@
 
 **Fix.** The three shapes name the job in `never_with`. A message now carries the count of failures, and the one with the higher count is kept.
 
+On sharded MongoDB, `hide-index` keeps ranges from moving. Beside it, `build-index` and `move-range`, the job `balancing` failed 39 times of 39. So `hide-index` no longer goes with the jobs that move the bank's ranges, and a campaign no longer draws it with `two-shards`.
+
 **Test.** `IngredientsTest.aJobIsRefusedBesideAShapeUnderWhichItCannotWork` and `ProverTest.anIngredientThatNeverWorkedAndTooFewTransfersEachBarAPass`.
 
 **Cost.** A plan that names such a pair is refused.

@@ -43,6 +43,7 @@ class IngredientsTest {
   @CsvSource({
     "mysql, functional-index, add-column-in-place",
     "mysql, multi-valued-index, add-column-in-place",
+    "mongodb, hide-index, move-range",
     "mariadb, hashed-unique-key, rebuild-in-place"
   })
   void aJobIsRefusedBesideAShapeUnderWhichItCannotWork(String store, String shape, String job) {
