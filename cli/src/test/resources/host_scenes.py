@@ -196,6 +196,18 @@ def members_of_one_host_are_told_apart():
     assert f"shares with {second.endpoint}" in first.step("probe", peers=second.endpoint)
 
 
+def members_that_are_reached_over_one_loopback_are_refused_a_cut():
+    member = Member(1)
+    member.server = member.server.replace(member.address, "0.0.0.0")
+    member.starts_by(f"setsid -f {NOBODY} {member.server}")
+    member.start()
+    own, other = f"127.0.0.1:{PORT}", "127.0.0.1:7001"
+    assert "shares with" not in member.step("probe", endpoint=own, peers=other)
+    background(f"on 1 perl {LAB}/server.pl 0.0.0.0 7001")
+    wait_for("the other member", lambda: greets(member.address, 7001))
+    assert f"shares with {other}" in member.step("probe", endpoint=own, peers=other)
+
+
 def a_partition_spares_a_stranger_on_the_members_port():
     member, stranger = Member(1).start(), Member(2, host=1).start()
     keep_calling(member)

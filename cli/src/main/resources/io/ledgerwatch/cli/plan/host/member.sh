@@ -139,7 +139,8 @@ neighbours() {
   for other in $others; do
     {
       addresses_of "$other"
-      if addresses_of "$other" | has_address && ! fact place | grep -qFx "* $(port_of "$other")"; then
+      if { addresses_of "$other" | has_address || addresses_of "$other" | grep -qE "$loopback"; } &&
+        ! fact place | grep -qFx "* $(port_of "$other")"; then
         echo '*'
       fi
     } | sed "s/\$/ $(port_of "$other")/" | grep -qFx "${listeners:-none}" && echo "$other"
