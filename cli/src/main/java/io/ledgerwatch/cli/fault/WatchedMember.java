@@ -109,6 +109,10 @@ final class WatchedMember implements Victim {
         throw new IOException(
             "the firewall met no packet between the leader and the members that it was to lose, so they reach each other in another way");
       }
+      // Another fault can explain silence, but never an answer.
+      if (episode.action().stops() && commands.confirms(episode)) {
+        watchForReturn(episode);
+      }
       return note;
     }
     return Optional.of("");

@@ -891,6 +891,21 @@ class InjectorTest {
   }
 
   @Test
+  void aBuiltInKillEndsInTheReportWhenTheMemberAnswersThroughAnotherFault() throws IOException {
+    try (Injector injector =
+        onHosts(
+            "STOP",
+            "at='1s', action='packet-loss', for='90s'",
+            "at='2s', action='kill', for='60s'")) {
+      LongStream.of(1000, 2000, 3000).forEach(millis -> advance(injector, millis));
+      Files.delete(dir.resolve("member-1.silent"));
+
+      await().until(() -> book.of(2).values().stream().allMatch(one -> one.untilMillis() != null));
+      assertThat(book.of(2).values()).extracting(FaultRecord::untilMillis).containsExactly(3000L);
+    }
+  }
+
+  @Test
   void aKillEndsInTheReportWhenASupervisorHasTheMemberBack() throws IOException {
     try (Injector injector =
         start(
