@@ -18,6 +18,8 @@ A model that wrote none of them read every existing test that was changed after 
 | the known issue in `PaymentSimulationTest` | Its seed no longer showed the bug. | Yes. It keeps that seed and its assertion, and has three more seeds. The bug was then mended, and the mark came off. |
 | `OperationSimulationTest`, a sound store whatever fails | It hoped that one of its 18 seeds would change the leader. | Yes. The seeds and their judge are the same, and a new case forces the changes of leader. |
 | `TopicReaderTest`, `ReaderNodeTest` | No. | **Stricter.** Every sound case must also end with no overdue or stale row. |
+| `ReplicatedServers`, a ledger's count of rows | Yes. It required changed rows in the conditional style, which hid a swallowed leg. | Yes. The old assertion holds for the style `custom`, and two more styles must count matched rows. |
+| `ProverTest`, `FakeEtcd`, `TendedCluster`, the scenes on hosts | No. | Yes. They gained cases, or followed a changed type. `ProverTest` has the same assertion with more errors to choose from. |
 | `ReportFilesTest` | No. The figure that it required is gone, and was never released. | Yes, for what is left. |
 | `BundledIngredientsIT` and `IngredientsIT`, every ingredient must work | Yes. They raced the ingredients against a count of commits. | Yes. The counts of commits and the assertions are the same. An ingredient now has two minutes in which to work. |
 | `BundledIngredientsIT`, prepared transfers | Yes. It hoped that a timed kill would meet one. | **Stricter.** The kill waits until the server shows a waiting `XA PREPARE`. It has the example's rate in place of `"max"`, which only served to make that likely. |

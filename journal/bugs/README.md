@@ -33,6 +33,8 @@ Since 0.6.0:
 - [At a low rate no retry raced its original](no-race-at-a-low-rate.md)
 - [No MongoDB secondary or follower was asked for its sum](mongodb-members-not-summed.md)
 - [Stale reads through a router passed](mongodb-reads-through-routers.md)
+- [Members on one machine were given a partition that cut nothing](loopback-members-were-given-a-cut.md)
+- [A leg that a ledger's trigger swallowed passed for a conflict](swallowed-leg-passed-for-a-conflict.md)
 
 Since 0.4.0, by harm alone:
 
@@ -338,6 +340,7 @@ Since 0.6.0:
 - [Write skew was dropped if another violation followed](write-skew-before-another-bug.md)
 - [Write skew was never reported while a log group had no quorum](write-skew-with-no-quorum.md)
 - [One flaw gave two entries if its second strike looked like a wrong amount](missing-leg-then-wrong-amount.md)
+- [A plain asynchronous failover blamed no copy](failover-blamed-no-copy.md)
 
 Since 0.4.0, by harm alone:
 
@@ -409,6 +412,7 @@ Since 0.6.0:
 - [`lost.csv` listed payments that had survived, or none at all](lost-csv-listed-survivors.md)
 - [The list of what was not checked was cut at 50 sentences](not-checked-cut-at-fifty.md)
 - [Reads stayed with a deposed primary behind the writer's address](reads-stayed-with-a-deposed-primary.md)
+- [A kill that a supervisor ended was reported at full length beside another fault](overlapped-kill-reported-at-full-length.md)
 
 Since 0.4.0, by harm alone:
 
@@ -476,6 +480,7 @@ Since 0.6.0:
 - [A shrink deleted a try that had found another violation](shrink-deleted-another-violation.md)
 - [Ctrl-C left a member frozen, or had it started on half of its files](step-on-a-host-cut-in-two.md)
 - [A suspended run's job held a snapshot with no limit](suspended-job-kept-a-snapshot.md)
+- [A wipe that could not empty the folder left the member stopped for good](failed-wipe-froze-the-member.md)
 
 Since 0.4.0, by harm alone:
 
@@ -594,6 +599,10 @@ Since 0.6.0:
 - [A run could not pass once the readers' address led to the writer](readers-address-led-to-the-writer.md)
 - [A sound run was inconclusive if a copy's total came before the last heartbeat's reply](total-ahead-of-the-last-heartbeats-reply.md)
 - [An upgraded member of a throwaway MySQL group never rejoined](upgraded-member-had-another-group.md)
+- [A campaign drew a job that cannot work beside its shape](campaign-drew-a-job-that-cannot-work.md)
+- [A job that compacts etcd failed nearly every time beside a short history](etcd-compaction-job-lost-every-race.md)
+- [With a journal, a table that became a partition stopped the run](kept-table-stopped-the-heartbeats.md)
+- [A `--resume` that was refused made a finished night inconclusive](refused-resume-unfinished-a-night.md)
 
 Since 0.4.0, by harm alone:
 
