@@ -479,6 +479,7 @@ Since 0.6.0:
 - [A wipe destroyed the wrong member's data](prefix-led-to-the-wrong-member.md)
 - [A shrink deleted a try that had found another violation](shrink-deleted-another-violation.md)
 - [Ctrl-C left a member frozen, or had it started on half of its files](step-on-a-host-cut-in-two.md)
+- [A step on a host failed if a watcher tidied its folder away](step-lost-its-folder.md)
 - [A suspended run's job held a snapshot with no limit](suspended-job-kept-a-snapshot.md)
 - [A wipe that could not empty the folder left the member stopped for good](failed-wipe-froze-the-member.md)
 

@@ -87,6 +87,17 @@ def each_step_is_cut_at_each_act():
         list(pool.map(lambda one, step: cut_at_each_act(one, *step, peer), members, steps))
 
 
+def a_step_goes_on_if_a_watcher_tidies_its_new_folder_away():
+    member = Member(1).start()
+    once = LAB / "tidied"
+    hook = f'mkdir() {{ command mkdir "$@"; [ -e {once} ] || {{ : >{once}; rmdir "$2"; }}; }}'
+    member.stock()
+    member.step("pause", hook=hook)
+    assert once.exists()
+    member.step("resume")
+    member.require_well("a pause whose folder was tidied away")
+
+
 def a_wipe_that_was_cut_spares_files_that_came_later():
     member = Member(1).start()
     (LAB / "cutter").write_text(

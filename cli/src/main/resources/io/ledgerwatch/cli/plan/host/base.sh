@@ -49,7 +49,7 @@ takes_effect() { since=${since:-$(now_millis)}; }
 
 # The programs that a step starts inherit the lock, so the next step waits for them too.
 lock() {
-  until (umask 077 && mkdir -p "$state") && exec 9<"$state" && flock 9 &&
+  until (umask 077 && mkdir -p "$state") && { command exec 9<"$state"; } 2>/dev/null && flock 9 &&
     [ "$(readlink /proc/$$/fd/9)" = "$state" ]; do [ -w /run ] || fail '/run cannot be written'; done
   facts=$(cat "$state/member" 2>/dev/null || true)
 }
