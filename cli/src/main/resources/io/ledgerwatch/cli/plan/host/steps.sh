@@ -59,7 +59,8 @@ case $1 in
   probe | sweep) "$1" ;;
   addresses) host_addresses | sed 's/^/address /' ;;
   renew)
-    ! is_ours || renew
+    # It holds no lock, so the watcher may tidy the folder away meanwhile.
+    ! is_ours || renew || ! is_ours
     look_for_lapses
     ;;
   restart | resume | heal | undo-packet-loss | undo-slow | undo-full-disk)
