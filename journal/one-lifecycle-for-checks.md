@@ -45,4 +45,4 @@ A witness that turns up after the close may hold replies for any subset of the u
 | Keep the newest so many | A sound run could then end as inconclusive by our own cap. |
 | Keep outcomes and versions only, with neighbours that agree as one entry | Chosen. A million settlements, two fifths of them commits, take under 1.6 MB in place of about 140 MB. |
 
-So the proof still grows, by about a byte for each unanswered transfer. The leader's own list of them is a hundred times as large, and is what a night would meet first.
+So the proof still grew, by about a byte for each unanswered transfer, until it was [given a bound](what-grows-on-the-leader.md#the-proof).

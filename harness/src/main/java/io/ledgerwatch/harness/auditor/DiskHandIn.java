@@ -100,7 +100,8 @@ public final class DiskHandIn {
   /** A worker may hear replies until its streams are closed, so only a later reading vouches. */
   private void testify(String node) {
 
-    List<Testimony> first = disks.apply(node);
+    List<Testimony> first =
+        disks.apply(node).stream().filter(one -> !one.isOnlyAClosure()).toList();
     Set<Long> stints = first.stream().map(Testimony::stint).collect(Collectors.toSet());
     observer.learn(Witnesses.told(List.of(), first.stream().flatMap(Testimony::mark).toList()));
     handIn(node, first.stream().map(one -> new Testimony(one.stint(), one.told(), 0)))

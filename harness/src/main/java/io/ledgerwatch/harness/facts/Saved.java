@@ -1,7 +1,6 @@
 package io.ledgerwatch.harness.facts;
 
 import io.ledgerwatch.audit.RunState;
-import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.evidence.Evidence;
 import io.ledgerwatch.audit.judge.Grouping;
 import io.ledgerwatch.audit.judge.Judge;
@@ -43,8 +42,7 @@ public record Saved(Setting setting, Facts facts, LeaderView view, Instant at) {
     if (proof.equals(Proof.NONE)) {
       return this;
     }
-    List<Transfer> replies = disks.get().stream().flatMap(one -> one.told().stream()).toList();
-    return proof.contradictions(replies, at).reduce(this, Saved::learn, Saved::merge);
+    return proof.contradictions(disks.get(), at).reduce(this, Saved::learn, Saved::merge);
   }
 
   public Saved learn(Facts more) {

@@ -72,17 +72,18 @@ public record Witnesses(
    * list has dropped its earliest entries, so it says yes of whatever could have been one of them.
    */
   public Predicate<Unheard> mayHaveOutlived() {
-    Map<Long, List<TransferId>> held =
-        outlived.stream().collect(Collectors.groupingBy(TransferId::stream));
-    return settled ->
-        held.getOrDefault(settled.stream(), List.of()).stream()
-                .anyMatch(id -> settled.has(id.sequence()))
-            || settled.first().filter(this::mayHaveDropped).isPresent();
+    Map<Long, Long> held = new HashMap<>();
+    outlived.forEach(id -> held.merge(id.stream(), id.sequence(), Math::max));
+    boolean full = outlived.size() == MAX_OUTLIVED;
+    return settled -> {
+      Long sequence = held.get(settled.stream());
+      return (sequence != null && settled.has(sequence))
+          || (full && settled.first().filter(this::mayHaveDropped).isPresent());
+    };
   }
 
   private boolean mayHaveDropped(TransferId transfer) {
-    return outlived.size() == MAX_OUTLIVED
-        && LATEST.compare(transfer, outlived.get(MAX_OUTLIVED - 1)) > 0;
+    return LATEST.compare(transfer, outlived.get(MAX_OUTLIVED - 1)) > 0;
   }
 
   @Override

@@ -4,7 +4,6 @@ import io.ledgerwatch.audit.Counts;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Ending;
-import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.facts.Exercise;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -12,8 +11,8 @@ import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Owed;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Proof;
-import io.ledgerwatch.harness.facts.Settlements;
 import io.ledgerwatch.harness.log.IntentLogKeeper.LogStatus;
+import io.ledgerwatch.harness.log.Settlements;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,9 +118,7 @@ final class Prover {
     if (gaps.isEmpty() && !(owed.isEmpty() && auditors.isOver(last))) {
       return Optional.empty();
     }
-    List<Transfer> unheard =
-        status.unheard().stream().flatMap(one -> one.transfers().stream()).toList();
-    keeper.learn(Facts.of(new Proof(progress.position(), status.ends(), Settlements.of(unheard))));
+    keeper.learn(Facts.of(Proof.of(progress.position(), status.ends(), status.unheard())));
     return Optional.of(Ending.of(List.of(), gaps, true));
   }
 

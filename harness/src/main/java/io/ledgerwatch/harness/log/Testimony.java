@@ -15,8 +15,22 @@ import java.util.stream.Stream;
  *     are the disk's mark: a log that ends before them has lost records
  * @param wholeBelow {@code told} lacks no reply that the log lacks below this sequence number; 0 if
  *     the disk cannot vouch for any
+ * @param closed how the stream's closure settled its transfers, if the disk is a log node's
  */
-public record Testimony(long stint, List<Transfer> told, long wholeBelow) {
+public record Testimony(long stint, List<Transfer> told, long wholeBelow, Settlements closed) {
+  public Testimony(long stint, List<Transfer> told, long wholeBelow) {
+    this(stint, told, wholeBelow, Settlements.NONE);
+  }
+
+  public long stream() {
+    return Stint.streamOf(stint);
+  }
+
+  /** Whether it has nothing that the log could lack. */
+  public boolean isOnlyAClosure() {
+    return told.isEmpty() && !closed.equals(Settlements.NONE);
+  }
+
   /** The commit that is the first to go when the store goes back, as far as can be told. */
   public Stream<Transfer> mark() {
     return told.stream()

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.harness.log.Settlements;
 import io.ledgerwatch.wire.Json;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class SettlementsTest {
@@ -49,14 +49,13 @@ class SettlementsTest {
     List<Transfer> all = settled(5, 400);
     List<Transfer> kept = all.stream().filter(one -> random.nextInt(9) > 0).toList();
     String json = Json.MAPPER.writeValueAsString(proof(kept));
-    Function<Transfer, Optional<Transfer>> finder =
-        Json.MAPPER.readValue(json, Proof.class).unheard().finder();
+    Settlements.Finder finder = Json.MAPPER.readValue(json, Proof.class).unheard().finder();
 
     for (Transfer one : all) {
-      assertThat(finder.apply(Transfer.unknown(one.stream(), one.receipt())))
+      assertThat(finder.settlement(Transfer.unknown(one.stream(), one.receipt())))
           .isEqualTo(Optional.of(one).filter(kept::contains));
     }
-    assertThat(finder.apply(transfer(Streams.id(9, 1), 0, Outcome.ABORTED, 0))).isEmpty();
+    assertThat(finder.settlement(transfer(Streams.id(9, 1), 0, Outcome.ABORTED, 0))).isEmpty();
   }
 
   @Test

@@ -26,6 +26,7 @@ import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.SearchExtent;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.harness.log.Settlements;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Unheard;

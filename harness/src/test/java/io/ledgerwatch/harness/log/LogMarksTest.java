@@ -32,6 +32,19 @@ class LogMarksTest {
     assertThat(marks()).containsExactly(0L, 1L, 3L);
   }
 
+  @Test
+  void aDiskTellsHowTheTransfersOfALostWorkerWereSettled() throws IOException {
+    Transfer untold = rig.commitUntold(writer);
+    rig.kill(Rig.WORKER);
+    rig.tend(4);
+
+    List<Testimony> disk = LogMarks.read(rig.disks.get("log-1"), new Workload(Rig.BANK));
+
+    assertThat(disk).hasSize(1).allMatch(Testimony::isOnlyAClosure);
+    assertThat(disk.get(0).closed().finder().settlement(untold).map(Transfer::outcome))
+        .contains(Outcome.COMMITTED);
+  }
+
   private List<Long> marks() throws IOException {
     return LogMarks.read(rig.disks.get("log-1"), new Workload(Rig.BANK)).stream()
         .flatMap(one -> one.told().stream())

@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Streams;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.workload.Workload;
+import io.ledgerwatch.harness.log.Settlements;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.log.format.Closure;
 import io.ledgerwatch.harness.log.format.Cursor;
@@ -11,18 +12,19 @@ import io.ledgerwatch.harness.log.format.Decoder;
 import io.ledgerwatch.harness.log.format.LogEntry;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last commits that a log node's disk knows to have been acknowledged, read without the node.
- * Its last segment is enough, as that begins with where every stream stands.
+ * The last commits that a log node's disk knows to have been acknowledged, and the outcomes in its
+ * closures, read without the node. Its last segment is enough, as that begins with where every
+ * stream stands.
  */
 public final class LogMarks {
   private static final int EACH = 64;
@@ -35,6 +37,8 @@ public final class LogMarks {
   private final Map<Integer, Closure> retired = new HashMap<>();
 
   private final Map<Long, Long> stints = new HashMap<>();
+
+  private final Map<Long, Closure> closures = new TreeMap<>();
 
   private LogMarks(Workload workload) {
     this.workload = workload;
@@ -51,12 +55,24 @@ public final class LogMarks {
       }
     }
     found.retired.values().forEach(closure -> found.note(closure.stream(), closure.retiredAt()));
-    List<Testimony> all = new ArrayList<>();
-    found.marks.forEach(
-        (stream, told) ->
-            all.add(
-                new Testimony(found.stints.getOrDefault(stream, stream), List.copyOf(told), 0)));
-    return all;
+    return Stream.concat(found.marks.keySet().stream(), found.closures.keySet().stream())
+        .distinct()
+        .sorted()
+        .map(found::testimony)
+        .filter(one -> !one.told().isEmpty() || one.isOnlyAClosure())
+        .toList();
+  }
+
+  private Testimony testimony(long stream) {
+    Closure closure = closures.getOrDefault(stream, Closure.none(stream));
+    return new Testimony(
+        stints.getOrDefault(stream, stream),
+        List.copyOf(marks.getOrDefault(stream, new ArrayDeque<>())),
+        0,
+        Settlements.of(
+            closure.settlements().values().stream()
+                .filter(one -> one.outcome() != Outcome.UNKNOWN)
+                .toList()));
   }
 
   private void take(LogEntry entry) {
@@ -71,6 +87,9 @@ public final class LogMarks {
       piece.after(decoder.offset()).ifPresent(decoder::read);
     } else if (entry instanceof Closure closure) {
       stints.merge(closure.stream(), closure.stintId(), Math::max);
+      if (!closure.settlements().isEmpty()) {
+        closures.merge(closure.stream(), closure, Closure::merge);
+      }
       Cursor end = closure.retiredAt();
       if (end == null) {
         closure.replies().values().forEach(this::note);
