@@ -7,4 +7,4 @@
 - **Why all three.** The name alone leaves a way in: the stranger keeps the caller's connection, lets go of the port, and passes it on to the right node when that is back. Signatures stop it from writing there, but not from reading. Only the addresses show that it stands between. They cannot be used between machines, where a router may translate them, and where the manual offers TLS against readers.
 - **Test.** `StrangerTest.aCallerGivesNoProofThatAnotherNodeWouldTake` and `onOneMachineNobodyCanStandBetweenTwoNodes` failed before.
 - **Cost.** Signing lowers the top speed on one machine by about 6%, which is within the spread between runs. `examples/benchmark.toml` for 40 s on 32 cores, three runs of each build in turn, verified 1,505,000 a second before (1,219,000 to 1,568,000) and 1,414,000 after (1,363,000 to 1,460,000).
-- **A second cost,** which a model tester of this fix found: no run starts on a machine whose firewall masquerades its own loopback, since the two sides then see different addresses. The nodes' logs say so. Comparing only the ports would let a relay bind the caller's port on another address. A caller that binds its port on all addresses, with no reuse, should close that gap, but we have not tried it.
+- **A second cost,** which a model tester of this fix found: [no run started on a machine that masquerades its loopback](masqueraded-loopback-stopped-every-run.md). The life of the listener has since taken the place of the caller's address.

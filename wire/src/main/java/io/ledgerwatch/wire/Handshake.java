@@ -3,18 +3,21 @@ package io.ledgerwatch.wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import javax.crypto.Mac;
@@ -28,31 +31,28 @@ import org.slf4j.LoggerFactory;
  * it. No frame is read before that.
  *
  * <pre>
- * each side: | nonce: 16 | name length: 1 | name |
- * each side: | HMAC-SHA256 of its role, both nonces, both names and the route: 32 |
+ * each side: | life: 8 | nonce: 8 | name length: 1 | name |
+ * each side: | HMAC-SHA256 of its role, both greetings and the route: 32 |
  * </pre>
  *
  * <p>The caller sends its proof only if the greeting has the name that it wants, and the listener
  * only after it has checked the caller's. The keys of a {@link Seal} are made as the proofs are,
  * and never sent.
  *
- * <p>Any process can take the port of a node that is down, and pass a connection on once that node
- * is back. On one machine, the route is therefore the connection's two addresses, which differ on
- * the two sides of such a process. Between machines, addresses may be translated, so it is empty.
+ * <p>On one machine no other process may stand between the two. The route is then the listener's
+ * address, and the caller goes on only with a life that it has met before: see {@link Callee}. The
+ * caller's address is no part of it, since a firewall may masquerade even the loopback.
  */
 final class Handshake extends ByteToMessageDecoder {
   private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
   private static final SecureRandom RANDOM = new SecureRandom();
-  private static final int NONCE_BYTES = 16;
+  private static final int LIFE_AND_NONCE_BYTES = 16;
   private static final int PROOF_BYTES = 32;
   private static final int LIMIT_SECONDS = 10;
 
+  private final Self self;
   private final List<Way> ways;
-  private final boolean sealed;
-  private final boolean direct;
-  private final @Nullable String wantedPeer;
-  private final Set<String> strangers;
-  private final QueuedBytes queued;
+  private final @Nullable Callee callee;
   private final byte[] hello;
   private byte @Nullable [] peerHello;
   private String route = "";
@@ -69,41 +69,46 @@ final class Handshake extends ByteToMessageDecoder {
   record Way(String secret, Function<String, List<ChannelHandler>> handlers) {}
 
   /**
-   * Makes the handler for one side of one connection.
+   * What all handshakes of one node share.
    *
-   * @param ways a caller has one, and a listener takes any of its own
-   * @param sealed whether frames are signed
-   * @param direct whether both sides must see the same addresses
-   * @param wantedPeer the node being called, or null on the listening side
+   * @param life tells this node from every earlier and later one of its name
    * @param strangers the failures that have been logged; a stranger dials many times a second
    */
-  Handshake(
-      String self,
-      List<Way> ways,
-      boolean sealed,
-      boolean direct,
-      @Nullable String wantedPeer,
-      Set<String> strangers,
-      QueuedBytes queued) {
-    this.queued = queued;
-    this.sealed = sealed;
-    this.direct = direct;
+  record Self(
+      SocketNetwork.Settings settings, QueuedBytes queued, long life, Set<String> strangers) {
+    Self(SocketNetwork.Settings settings, QueuedBytes queued) {
+      this(settings, queued, RANDOM.nextLong(), ConcurrentHashMap.newKeySet());
+    }
+  }
+
+  private Handshake(Self self, List<Way> ways, @Nullable Callee callee) {
+    this.self = self;
     this.ways = ways;
-    this.wantedPeer = wantedPeer;
-    this.strangers = strangers;
-    byte[] name = self.getBytes(StandardCharsets.UTF_8);
-    hello = new byte[NONCE_BYTES + 1 + name.length];
-    RANDOM.nextBytes(hello);
-    hello[NONCE_BYTES] = (byte) name.length;
-    System.arraycopy(name, 0, hello, NONCE_BYTES + 1, name.length);
+    this.callee = callee;
+    byte[] name = self.settings().self().getBytes(StandardCharsets.UTF_8);
+    hello =
+        ByteBuffer.allocate(LIFE_AND_NONCE_BYTES + 1 + name.length)
+            .putLong(self.life())
+            .putLong(RANDOM.nextLong())
+            .put((byte) name.length)
+            .put(name)
+            .array();
+  }
+
+  static Handshake ofCaller(Self self, Way way, Callee callee) {
+    return new Handshake(self, List.of(way), callee);
+  }
+
+  /** Takes a caller that knows the secret of any of these ways. */
+  static Handshake ofListener(Self self, List<Way> ways) {
+    return new Handshake(self, ways, null);
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    if (direct) {
-      String own = text(context.channel().localAddress());
-      String other = text(context.channel().remoteAddress());
-      route = wantedPeer == null ? other + " " + own : own + " " + other;
+    if (onOneMachine()) {
+      Channel channel = context.channel();
+      route = text(callee == null ? channel.localAddress() : channel.remoteAddress());
     }
     context.writeAndFlush(Unpooled.wrappedBuffer(hello));
     context
@@ -121,20 +126,18 @@ final class Handshake extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws GeneralSecurityException {
-    boolean calling = wantedPeer != null;
+    boolean calling = callee != null;
     byte[] theirs = peerHello;
     if (theirs == null) {
-      if (in.readableBytes() <= NONCE_BYTES) {
+      if (in.readableBytes() <= LIFE_AND_NONCE_BYTES) {
         return;
       }
-      int length = NONCE_BYTES + 1 + in.getUnsignedByte(in.readerIndex() + NONCE_BYTES);
+      int length =
+          LIFE_AND_NONCE_BYTES + 1 + in.getUnsignedByte(in.readerIndex() + LIFE_AND_NONCE_BYTES);
       if (in.readableBytes() >= length) {
         peerHello = ByteBufUtil.getBytes(in.readSlice(length));
-        if (calling) {
-          if (!name(peerHello).equals(wantedPeer)) {
-            throw refusal(in);
-          }
-          context.writeAndFlush(Unpooled.wrappedBuffer(proof(ways.get(0), true, hello, peerHello)));
+        if (callee != null) {
+          answer(context, callee, peerHello, in);
         }
       }
     } else if (in.readableBytes() >= PROOF_BYTES) {
@@ -152,7 +155,8 @@ final class Handshake extends ByteToMessageDecoder {
         context.writeAndFlush(Unpooled.wrappedBuffer(proof(known, false, hello, theirs)));
       }
       done = true;
-      context.pipeline().addLast(new FrameDecoder(queued, sealed ? Seal.TAG_BYTES : 0));
+      boolean sealed = self.settings().tls() == null;
+      context.pipeline().addLast(new FrameDecoder(self.queued(), sealed ? Seal.TAG_BYTES : 0));
       if (sealed) {
         context
             .pipeline()
@@ -166,11 +170,28 @@ final class Handshake extends ByteToMessageDecoder {
     }
   }
 
+  private void answer(ChannelHandlerContext context, Callee wanted, byte[] greeting, ByteBuf unread)
+      throws GeneralSecurityException {
+    if (!name(greeting).equals(wanted.name())) {
+      throw refusal(unread);
+    }
+    if (onOneMachine() && !wanted.meetsAgain(ByteBuffer.wrap(greeting).getLong())) {
+      unread.skipBytes(unread.readableBytes());
+      context.close();
+    } else {
+      context.writeAndFlush(Unpooled.wrappedBuffer(proof(ways.get(0), true, hello, greeting)));
+    }
+  }
+
+  private boolean onOneMachine() {
+    return !self.settings().exposed();
+  }
+
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     String peer =
         context.channel().remoteAddress() instanceof InetSocketAddress at ? at.getHostString() : "";
-    if (strangers.add(peer + cause.getClass())) {
+    if (self.strangers().add(peer + cause.getClass())) {
       LOG.warn("No connection with {}: {}", peer, cause.getMessage());
     }
     context.close();
@@ -180,11 +201,11 @@ final class Handshake extends ByteToMessageDecoder {
     unread.skipBytes(unread.readableBytes());
     return new GeneralSecurityException(
         "it does not know this run's secret"
-            + (direct ? ", or a relay or a NAT rule has changed the connection's addresses" : ""));
+            + (onOneMachine() ? ", or a relay stands between the two nodes" : ""));
   }
 
   private static String name(byte[] greeting) {
-    int start = NONCE_BYTES + 1;
+    int start = LIFE_AND_NONCE_BYTES + 1;
     return new String(greeting, start, greeting.length - start, StandardCharsets.UTF_8);
   }
 

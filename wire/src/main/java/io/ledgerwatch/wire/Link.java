@@ -26,6 +26,7 @@ final class Link {
   private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long MAX_LAST_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private final Callee callee;
   private final String peer;
   private final Gate gate;
   private final QueuedBytes.Share unsent;
@@ -39,12 +40,13 @@ final class Link {
   private long closedAt = System.nanoTime() - REDIAL_NANOS;
 
   Link(
-      String peer,
+      Callee callee,
       Gate gate,
       QueuedBytes queued,
       EventLoop loop,
       Function<ChannelHandler, ChannelFuture> dial) {
-    this.peer = peer;
+    this.callee = callee;
+    peer = callee.name();
     this.gate = gate;
     unsent = queued.new Share();
     this.loop = loop;
@@ -120,6 +122,10 @@ final class Link {
   }
 
   private void closed() {
+    if (callee.deservesAnotherDial() && !loop.isShuttingDown()) {
+      connect();
+      return;
+    }
     channel = null;
     ready = false;
     closedAt = System.nanoTime();

@@ -21,12 +21,12 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
   private final Map<Integer, Handler> handlers = new ConcurrentHashMap<>();
   private final Map<String, Link> links = new ConcurrentHashMap<>();
   private final List<Handshake.Way> waysIn = new CopyOnWriteArrayList<>();
-  private final Set<String> strangers = ConcurrentHashMap.newKeySet();
+  private final Handshake.Self side;
 
   /**
    * Who this node is and whom it may call.
@@ -78,6 +78,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
     this.settings = settings;
     this.gate = gate;
     this.queued = queued;
+    side = new Handshake.Self(settings, queued);
     waysIn.add(way(settings.secret(), peer -> new Responder(peer, gate, queued, handlers)));
     Tls tls = settings.tls();
     try {
@@ -98,7 +99,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
             .group(group)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(pipeline(serverTls, null, waysIn))
+            .childHandler(pipeline(serverTls, () -> Handshake.ofListener(side, waysIn)))
             .bind(address)
             .syncUninterruptibly()
             .channel()
@@ -145,8 +146,9 @@ public final class SocketNetwork implements Network, AutoCloseable {
 
   private Link link(String peer) {
     EventLoop loop = group.next();
+    Callee callee = new Callee(peer);
     return new Link(
-        peer,
+        callee,
         gate,
         queued,
         loop,
@@ -158,7 +160,11 @@ public final class SocketNetwork implements Network, AutoCloseable {
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
                 .handler(
-                    pipeline(clientTls, peer, List.of(way(settings.secret(), name -> replies))))
+                    pipeline(
+                        clientTls,
+                        () ->
+                            Handshake.ofCaller(
+                                side, way(settings.secret(), name -> replies), callee)))
                 .connect(settings.addresses().apply(peer)));
   }
 
@@ -168,7 +174,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
   }
 
   private ChannelInitializer<Channel> pipeline(
-      @Nullable SslContext tls, @Nullable String peer, List<Handshake.Way> ways) {
+      @Nullable SslContext tls, Supplier<Handshake> handshake) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -179,12 +185,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
         if (tls != null) {
           channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        channel
-            .pipeline()
-            .addLast(
-                new FlushConsolidationHandler(256, true),
-                new Handshake(
-                    self(), ways, tls == null, !settings.exposed(), peer, strangers, queued));
+        channel.pipeline().addLast(new FlushConsolidationHandler(256, true), handshake.get());
       }
     };
   }

@@ -8,8 +8,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -47,9 +47,14 @@ class SealTest {
             }
           };
       var way = new Handshake.Way("secret", name -> List.of(frames));
+      var settings =
+          new SocketNetwork.Settings(
+              self, any -> new InetSocketAddress(0), "secret", true, null, 1);
+      var side = new Handshake.Self(settings, QueuedBytes.OF_PROCESS);
       return new EmbeddedChannel(
-          new Handshake(
-              self, List.of(way), true, false, peer, new HashSet<>(), QueuedBytes.OF_PROCESS));
+          peer == null
+              ? Handshake.ofListener(side, List.of(way))
+              : Handshake.ofCaller(side, way, new Callee(peer)));
     }
   }
 

@@ -5,11 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +55,56 @@ class StrangerTest {
   }
 
   @Test
+  void aConnectionThatWasTakenWhileTheNodeWasDownIsNotUsedOnceItIsBack() throws IOException {
+    ServerSocket port = own(new ServerSocket(0, 1, LOOPBACK));
+    InetSocketAddress taken = new InetSocketAddress(LOOPBACK, port.getLocalPort());
+    CompletableFuture<In> call = call(node("a", false, taken));
+    Socket caller = own(port.accept());
+    port.close();
+    echoing("b", false, taken).listen(taken);
+    relay(caller, taken.getPort(), bytes -> bytes);
+
+    assertThat(call.join().text()).isEqualTo("fail");
+    assertThat(String.join("", fromCaller).length()).isLessThanOrEqualTo(GREETING_BYTES);
+  }
+
+  @Test
+  void onOneMachineTheCallersAddressMayBeMasqueraded() throws Exception {
+    InetSocketAddress listener = new InetSocketAddress(LOOPBACK, 2);
+    Handshake.Self a = new Handshake.Self(settings("a", false, listener), QueuedBytes.OF_PROCESS);
+    Handshake.Self b = new Handshake.Self(settings("b", false, listener), QueuedBytes.OF_PROCESS);
+    Callee callee = new Callee("b");
+    callee.meetsAgain(b.life());
+    Handshake.Way way =
+        new Handshake.Way(
+            "secret",
+            name -> {
+              heard.add(name);
+              return List.of();
+            });
+    EmbeddedChannel calling =
+        end(new InetSocketAddress(LOOPBACK, 1), listener, Handshake.ofCaller(a, way, callee));
+    EmbeddedChannel listening =
+        end(listener, new InetSocketAddress("192.0.2.1", 3), Handshake.ofListener(b, List.of(way)));
+    for (int round = 0; round < 2; round++) {
+      listening.writeInbound(calling.<ByteBuf>readOutbound());
+      calling.writeInbound(listening.<ByteBuf>readOutbound());
+    }
+    assertThat(heard).containsExactly("a", "b");
+  }
+
+  @Test
+  void aListenerThatKeepsShowingNewLivesIsNotDialledWithoutRest() {
+    Callee callee = new Callee("b");
+    assertThat(callee.meetsAgain(1)).isFalse();
+    assertThat(callee.deservesAnotherDial()).isTrue();
+    assertThat(callee.meetsAgain(2)).isFalse();
+    assertThat(callee.deservesAnotherDial()).isFalse();
+    assertThat(callee.meetsAgain(2)).isTrue();
+    assertThat(callee.deservesAnotherDial()).isFalse();
+  }
+
+  @Test
   void betweenMachinesAddressesMayBeTranslated() throws IOException {
     assertThat(callThroughTheStranger("b", true, bytes -> bytes).join().text()).isEqualTo("fail");
   }
@@ -68,17 +121,32 @@ class StrangerTest {
       String listener, boolean exposed, UnaryOperator<String> change) throws IOException {
     ServerSocket port = own(new ServerSocket(0, 1, LOOPBACK));
     InetSocketAddress taken = new InetSocketAddress(LOOPBACK, port.getLocalPort());
-    SocketNetwork real = node(listener, exposed, taken);
+    int realPort =
+        echoing(listener, exposed, taken).listen(new InetSocketAddress(LOOPBACK, 0)).getPort();
+    CompletableFuture<In> call = call(node("a", exposed, taken));
+    // On one machine, the first connection only shows the caller the node's life.
+    for (int dials = exposed ? 1 : 2; dials > 0; dials--) {
+      relay(own(port.accept()), realPort, change);
+    }
+    return call;
+  }
+
+  private SocketNetwork echoing(String name, boolean exposed, InetSocketAddress peer) {
+    SocketNetwork real = node(name, exposed, peer);
     real.serve(
         ECHO,
         (caller, body) -> {
           heard.add(body.text());
           return completedFuture(new Out().text(heard.get(0)));
         });
-    int realPort = real.listen(new InetSocketAddress(LOOPBACK, 0)).getPort();
-    CompletableFuture<In> call =
-        node("a", exposed, taken).call("b", ECHO, new Out().text("fail"), Duration.ofSeconds(30));
-    Socket caller = own(port.accept());
+    return real;
+  }
+
+  private static CompletableFuture<In> call(SocketNetwork caller) {
+    return caller.call("b", ECHO, new Out().text("fail"), Duration.ofSeconds(30));
+  }
+
+  private void relay(Socket caller, int realPort, UnaryOperator<String> change) throws IOException {
     Socket node = own(new Socket(LOOPBACK, realPort));
     passOn(node, caller, bytes -> bytes);
     passOn(
@@ -88,7 +156,25 @@ class StrangerTest {
           fromCaller.add(bytes);
           return change.apply(bytes);
         });
-    return call;
+  }
+
+  /** One end of a connection in memory, which sees these addresses. */
+  private static EmbeddedChannel end(SocketAddress own, SocketAddress other, Handshake handshake)
+      throws Exception {
+    EmbeddedChannel channel =
+        new EmbeddedChannel(false, false, handshake) {
+          @Override
+          protected SocketAddress localAddress0() {
+            return own;
+          }
+
+          @Override
+          protected SocketAddress remoteAddress0() {
+            return other;
+          }
+        };
+    channel.register();
+    return channel;
   }
 
   private static void passOn(Socket from, Socket to, UnaryOperator<String> change) {
@@ -108,9 +194,12 @@ class StrangerTest {
   }
 
   private SocketNetwork node(String name, boolean exposed, InetSocketAddress peer) {
-    return own(
-        new SocketNetwork(
-            new SocketNetwork.Settings(name, any -> peer, "secret", exposed, null, 1), Gate.OPEN));
+    return own(new SocketNetwork(settings(name, exposed, peer), Gate.OPEN));
+  }
+
+  private static SocketNetwork.Settings settings(
+      String name, boolean exposed, InetSocketAddress peer) {
+    return new SocketNetwork.Settings(name, any -> peer, "secret", exposed, null, 1);
   }
 
   private <T extends AutoCloseable> T own(T part) {
