@@ -110,14 +110,14 @@ func (r *request) tables() object {
 	return object{"key": r.name(0), "range_end": r.name(3 << 56)}
 }
 
-// get reads the request's keys. A missing row is nil.
-func (r *request) get(endpoint string, revision int64, local bool) ([]*row, error) {
+// get reads each key at the revision that is given for its index. A missing row is nil.
+func (r *request) get(endpoint string, keys []int64, revision func(int) int64, local bool) ([]*row, error) {
 	rows := []*row{}
-	for at := 0; at < len(r.Keys); at += maxOperations {
+	for at := 0; at < len(keys); at += maxOperations {
 		var reads []object
-		for i := at; i < len(r.Keys) && i < at+maxOperations; i++ {
+		for i := at; i < len(keys) && i < at+maxOperations; i++ {
 			reads = append(reads, object{"request_range": object{
-				"key": r.name(r.Keys[i]), "revision": revision, "serializable": local}})
+				"key": r.name(keys[i]), "revision": revision(i), "serializable": local}})
 		}
 		a, err := r.ask(endpoint, "kv/txn", object{"success": reads})
 		if err != nil {
@@ -132,6 +132,14 @@ func (r *request) get(endpoint string, revision int64, local bool) ([]*row, erro
 		}
 	}
 	return rows, nil
+}
+
+func texts(rows []*row) []*string {
+	values := make([]*string, len(rows))
+	for i, found := range rows {
+		values[i] = text(found)
+	}
+	return values
 }
 
 func text(found *row) *string {

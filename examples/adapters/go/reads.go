@@ -11,6 +11,9 @@ import (
 // outOfRange is gRPC's code for a revision that is compacted, or in the future.
 const outOfRange = 11
 
+// maxChanges is about how many changes one reply lists, so that it comes in time.
+const maxChanges = 2048
+
 func (r *request) revision() (int64, error) {
 	a, err := r.ask(r.member(), "kv/range", object{"key": r.name(0), "serializable": true})
 	return a.Header.Revision, err
@@ -56,12 +59,8 @@ func read(r *request) (object, error) {
 	if err := r.reached(r.Position); err != nil {
 		return nil, err
 	}
-	rows, err := r.get(r.member(), r.oldRevision(), true)
-	values := make([]*string, len(rows))
-	for i, found := range rows {
-		values[i] = text(found)
-	}
-	return object{"values": values}, collected(err)
+	rows, err := r.get(r.member(), r.Keys, func(int) int64 { return r.oldRevision() }, true)
+	return object{"values": texts(rows)}, collected(err)
 }
 
 func scan(r *request) (object, error) {
@@ -92,22 +91,21 @@ func changes(r *request) (object, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, 2*time.Second)
 	defer cancel()
 	watch := r.tables()
-	watch["start_revision"], watch["prev_kv"] = r.After+1, true
+	watch["start_revision"] = r.After + 1
 	response, err := r.post(ctx, r.member(), "watch", object{"create_request": watch})
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
-	positions, keys, before, after := []int64{}, []int64{}, []*string{}, []*string{}
+	positions, keys, after, through := []int64{}, []int64{}, []*string{}, r.Through
 	stream := json.NewDecoder(response.Body)
-	for seen := r.After; seen < r.Through; {
+	for seen := r.After; seen < through; {
 		var message struct {
 			Result struct {
 				Compacted int64 `json:"compact_revision,string"`
 				Events    []struct {
-					Type   string
-					Kv     *row
-					Before *row `json:"prev_kv"`
+					Type string
+					Kv   *row
 				}
 			}
 		}
@@ -126,17 +124,18 @@ func changes(r *request) (object, error) {
 			if event.Type == "DELETE" {
 				event.Kv = nil
 			}
-			if seen <= r.Through && key >= r.From && key < r.To {
-				positions, keys = append(positions, seen), append(keys, key)
-				before, after = append(before, text(event.Before)), append(after, text(event.Kv))
+			if seen <= through && key >= r.From && key < r.To {
+				positions, keys, after = append(positions, seen), append(keys, key), append(after, text(event.Kv))
+				if len(keys) == maxChanges {
+					through = seen // etcd never splits a revision between messages.
+				}
 			}
 		}
 	}
-	// etcd leaves out a value before a change, with no error, if it has been compacted.
-	r.Keys, r.Position = []int64{0}, r.After
-	if _, err := r.get(r.member(), r.oldRevision(), true); err != nil {
-		return nil, collected(err)
-	}
-	return object{"positions": positions, "keys": keys, "before": before, "after": after,
-		"through": r.Through}, nil
+	cancel()
+	// A watch's own prev_kv will not do. etcd leaves it out, with no error, if it has been compacted,
+	// and from events that are found before the new watch's options have been noted.
+	before, err := r.get(r.member(), keys, func(i int) int64 { return positions[i] - 1 }, true)
+	return object{"positions": positions, "keys": keys, "before": texts(before), "after": after,
+		"through": through}, collected(err)
 }

@@ -3,7 +3,7 @@ package main
 import "sync"
 
 func latest(r *request) (object, error) {
-	rows, err := r.get(r.anyMember(), 0, false)
+	rows, err := r.get(r.anyMember(), r.Keys, func(int) int64 { return 0 }, false)
 	values, stamps := make([]*string, len(rows)), make([]int64, len(rows))
 	for i, found := range rows {
 		if found != nil {

@@ -75,6 +75,13 @@ class RemoteIT {
   }
 
   @Test
+  void theGoExamplePassesItsOwnTests() throws Exception {
+    Program.assumeInstalled("go");
+    copy("go");
+    assertThat(Program.start(dir, "go", "test", "-vet=off").expect(0)).contains("PASS");
+  }
+
+  @Test
   void theGoExamplePassesOnEtcd() throws Exception {
     Program.assumeInstalled("go", "etcd");
     copy("go");
