@@ -218,6 +218,60 @@ class UpkeepTest extends OnASharedServer {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "thrice, ACCOUNTS, VACUUM FULL thrice.account",
+    "ordered, ACCOUNTS, CLUSTER ordered.account USING account_pkey",
+    "toasted, RECEIPTS, VACUUM FULL toasted.receipt"
+  })
+  void aCopyIntoAFileThatNobodyListedIsFollowed(String schema, String table, String rewrite)
+      throws SQLException {
+    long key = Keys.of(table.equals("ACCOUNTS") ? Keys.ACCOUNTS : Keys.RECEIPTS, 1);
+    try (Run run = new Run(schema)) {
+      long start = run.bank.newest("primary");
+      run.bank.insist(key, "4");
+      server.execute(rewrite);
+      run.bank.insist(key, "5");
+      server.execute("SELECT pg_switch_wal(); CHECKPOINT");
+      long between = run.bank.newest("primary");
+      run.bank.insist(key, "6");
+      server.execute(rewrite);
+      run.bank.insist(key, "7");
+      server.execute(rewrite);
+      run.bank.insist(key, "8");
+      server.column("SELECT pg_drop_replication_slot(?)", run.name);
+
+      assertThat(run.changes(between)).extracting(Change::after).containsExactly("6", "7", "8");
+      assertThat(run.changes(start))
+          .extracting(Change::after)
+          .containsExactly("4", "5", "6", "7", "8");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "computed | ALTER TABLE account ALTER balance TYPE bigint USING balance + 1",
+        "beside   | BEGIN; CLUSTER other USING other_pkey; CLUSTER account USING account_pkey; COMMIT"
+      })
+  void anyOtherRewriteIntoSuchAFileIsNotGuessedAt(String schema, String rewrite)
+      throws SQLException {
+    try (Run run = new Run(schema)) {
+      server.execute("SET search_path = " + schema);
+      server.execute("CREATE TABLE other (id int PRIMARY KEY); INSERT INTO other VALUES (1)");
+      long start = run.bank.newest("primary");
+      run.bank.insist(1, "4");
+      server.execute(rewrite);
+      run.bank.insist(1, "6");
+      server.execute("VACUUM FULL account");
+      server.execute("DROP TABLE other; RESET search_path");
+      server.column("SELECT pg_drop_replication_slot(?)", run.name);
+
+      soon().untilAsserted(() -> assertCollected(run, start, "replaced twice"));
+    }
+  }
+
   @Test
   void aHistoryThatIsGoneForGoodIsFollowedByANewOne() throws SQLException {
     String cause = "lost its REPLICA IDENTITY FULL";

@@ -1,7 +1,9 @@
 package io.ledgerwatch.postgresql.history;
 
 import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.postgresql.history.RawTransaction.Act;
 import io.ledgerwatch.postgresql.history.RawTransaction.Creates;
+import io.ledgerwatch.postgresql.history.RawTransaction.Fills;
 import io.ledgerwatch.postgresql.history.RawTransaction.Is;
 import io.ledgerwatch.postgresql.history.RawTransaction.Locks;
 import io.ledgerwatch.postgresql.history.RawTransaction.Removes;
@@ -32,6 +34,7 @@ final class RawCommits {
   private static final int ABORT_PREPARED = 0x40;
   private static final int SHUTDOWN = 0x00;
   private static final int END_OF_RECOVERY = 0x90;
+  private static final int PAGES = 0xB0;
   private static final int CREATE = 0x10;
   private static final int TRUNCATE = 0x30;
   private static final int MULTI_INSERT = 0x50;
@@ -89,7 +92,17 @@ final class RawCommits {
       int what = record.get(WalRecords.INFO_AT) & 0xF0;
       if (what == SHUTDOWN || what == END_OF_RECOVERY) {
         horizon.restarted();
+      } else if (what == PAGES && open.containsKey(xid)) {
+        fill(record, of(xid).acts);
       }
+    }
+  }
+
+  private void fill(ByteBuffer record, List<Act> acts) throws NotPlain {
+    parts.find(record);
+    TableFile.Locator file = new TableFile.Locator(parts.tablespace, parts.database, parts.file);
+    if (!acts.contains(new Fills(file)) && acts.contains(new Creates(file))) {
+      acts.add(new Fills(file));
     }
   }
 
@@ -158,6 +171,7 @@ final class RawCommits {
     if (lsn > after && !whole) {
       throw new NotPlain.LateStart("a transaction that began earlier");
     }
+    transaction.beganEarlier = !whole;
     transaction.adopt(children);
     transaction.acts.addAll(files);
     RowChange.commit(lsn, tables.commit(lsn, transaction), into);

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -39,7 +40,7 @@ final class RawTables {
   private final boolean logged;
   private final boolean withOldRows;
   private final int database;
-  private final List<TableFile> files;
+  private final List<TableFile> files = new ArrayList<>();
   private final List<TableFile> newest;
   private final Deque<FileListing> later = new ArrayDeque<>();
   private final List<Coming> coming = new ArrayList<>();
@@ -47,6 +48,9 @@ final class RawTables {
 
   /** For each file that has taken over, the place of the listing that it came with. */
   private final Map<TableFile, Long> listedAt = new HashMap<>();
+
+  /** The current files that a commit, which was read whole, has put an unknown file in place of. */
+  private final Set<TableFile> lost = new HashSet<>();
 
   private final SeenRows seen = new SeenRows();
 
@@ -58,7 +62,7 @@ final class RawTables {
     this.after = after;
     int past = (int) listings.stream().takeWhile(listing -> listing.seenAt <= after + 1).count();
     List<FileListing> needed = listings.subList(Math.max(0, past - 1), listings.size());
-    files = needed.stream().flatMap(listing -> listing.files.stream()).distinct().toList();
+    needed.stream().flatMap(listing -> listing.files.stream()).distinct().forEach(files::add);
     logged = needed.stream().allMatch(listing -> listing.logged);
     withOldRows = needed.stream().allMatch(listing -> listing.withOldRows);
     database = logged ? files.get(0).database : 0;
@@ -165,11 +169,33 @@ final class RawTables {
           }
         }
       }
+      followUnlistedFiles(transaction);
       if (lsn > after) {
         requireListedFiles(transaction);
       }
     }
     return changes;
+  }
+
+  /** Goes on in the {@link TableCopy} of each file that is gone with no listed successor. */
+  private void followUnlistedFiles(RawTransaction transaction) {
+    for (TableFile old : List.copyOf(current)) {
+      Optional<Coming> next = coming.stream().filter(each -> each.file.oid == old.oid).findFirst();
+      if (next.isEmpty()
+          || transaction.beganEarlier
+          || !transaction.acts.contains(new Removes(old.locator()))) {
+        continue;
+      }
+      Optional<TableFile> copy = TableCopy.of(old, transaction.acts);
+      if (copy.isEmpty() || !old.hasColumnsOf(next.get().file)) {
+        lost.add(old);
+        continue;
+      }
+      current.remove(old);
+      current.add(copy.get());
+      files.add(copy.get());
+      listedAt.put(copy.get(), next.get().listing.seenAt);
+    }
   }
 
   /**
@@ -254,7 +280,9 @@ final class RawTables {
     for (TableFile file : old) {
       boolean rewrites = file.oid == next.oid && acts.contains(new Creates(next.locator()));
       if (!acts.contains(rewrites ? new Removes(file.locator()) : new Locks(file.oid))) {
-        throw new NotPlain("a table that was replaced twice before anyone listed its files");
+        throw rewrites && !lost.contains(file)
+            ? new NotPlain.LateStart("a table that was rewritten earlier")
+            : new NotPlain("a table that was replaced twice before anyone listed its files");
       }
     }
     if (!acts.contains(new Truncates(next.oid))) {

@@ -53,6 +53,9 @@ final class RawTransaction {
 
   record Creates(TableFile.Locator file) implements Act {}
 
+  /** It has written whole pages into a file that it made, as {@code CLUSTER} does. */
+  record Fills(TableFile.Locator file) implements Act {}
+
   record Removes(TableFile.Locator file) implements Act {}
 
   final List<Written> writes = new ArrayList<>(4);
@@ -69,6 +72,9 @@ final class RawTransaction {
 
   /** By their ids, the long values of the row that is about to be written. */
   final Map<Integer, ByteArrayOutputStream> pieces = new HashMap<>();
+
+  /** Whether the reader may have missed its first records. */
+  boolean beganEarlier;
 
   /** Makes room, by keeping only the outcome of its writes to a file so far. */
   void fold(TableFile file) {

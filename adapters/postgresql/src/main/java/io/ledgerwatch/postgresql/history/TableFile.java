@@ -38,6 +38,22 @@ final class TableFile {
     return new Locator(tablespace, database, file);
   }
 
+  boolean hasToast() {
+    return toastFile != 0;
+  }
+
+  boolean hasColumnsOf(TableFile other) {
+    return text.split(",", -1)[6].equals(other.text.split(",", -1)[6]);
+  }
+
+  /** The same table with the same columns, in other files. */
+  TableFile movedTo(int heap, int toast) {
+    String[] fields = text.split(",", -1);
+    fields[4] = Integer.toUnsignedString(heap);
+    fields[5] = Integer.toUnsignedString(toast);
+    return new TableFile(String.join(",", fields));
+  }
+
   /** Whether a record writes its rows. */
   boolean hasRowsOf(RecordParts record) {
     return record.file == file && isBeside(record);
