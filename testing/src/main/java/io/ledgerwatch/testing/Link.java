@@ -9,10 +9,12 @@ import java.net.URI;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Stands before a server, as a proxy does. */
 public final class Link implements AutoCloseable {
   private final AtomicBoolean stalled = new AtomicBoolean();
+  private final AtomicLong requests = new AtomicLong();
   private final ServerSocket front = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
@@ -28,8 +30,8 @@ public final class Link implements AutoCloseable {
                 Socket client = front.accept();
                 URI behind = URI.create("tcp://" + target);
                 Socket server = new Socket(behind.getHost(), behind.getPort());
-                threads.execute(() -> carry(client, server));
-                threads.execute(() -> carry(server, client));
+                threads.execute(() -> carry(client, server, requests::incrementAndGet));
+                threads.execute(() -> carry(server, client, () -> {}));
               }
             });
   }
@@ -48,11 +50,16 @@ public final class Link implements AutoCloseable {
     return stalled.get();
   }
 
+  /** How often clients have sent something, which is at least once for each round trip. */
+  public long requests() {
+    return requests.get();
+  }
+
   public String endpoint() {
     return "127.0.0.1:" + front.getLocalPort();
   }
 
-  private void carry(Socket from, Socket to) {
+  private void carry(Socket from, Socket to, Runnable counted) {
     try (from;
         to) {
       byte[] buffer = new byte[8192];
@@ -62,6 +69,7 @@ public final class Link implements AutoCloseable {
           from.getInputStream().transferTo(OutputStream.nullOutputStream());
           return;
         }
+        counted.run();
         to.getOutputStream().write(buffer, 0, count);
       }
     } catch (IOException closed) {

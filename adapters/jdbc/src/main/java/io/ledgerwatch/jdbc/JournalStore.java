@@ -16,6 +16,7 @@ import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.api.kit.Answerers;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.SharedQuestion;
 import io.ledgerwatch.sql.SqlSnapshot;
 import java.sql.Connection;
 import java.sql.SQLException;

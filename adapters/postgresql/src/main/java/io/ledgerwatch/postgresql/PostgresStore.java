@@ -21,12 +21,14 @@ import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresOptions;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.Publication;
+import io.ledgerwatch.postgresql.client.Query;
 import io.ledgerwatch.postgresql.client.Subscription;
 import io.ledgerwatch.postgresql.history.AbandonedWal;
 import io.ledgerwatch.postgresql.history.Continuity;
 import io.ledgerwatch.postgresql.history.SlotPins;
 import io.ledgerwatch.postgresql.history.WalHistory;
 import io.ledgerwatch.sql.Reads;
+import io.ledgerwatch.sql.SharedQuestion;
 import io.ledgerwatch.sql.Shelter;
 import io.ledgerwatch.sql.SqlSnapshot;
 import io.ledgerwatch.sql.SqlStore;
@@ -49,7 +51,14 @@ final class PostgresStore extends SqlStore<PostgresStore.Copy> {
   private final SlotPins pins;
   private final ApplyErrors applyErrors;
 
-  record Copy(PostgresServer server, Pool questions, Pool snapshots, Pool statements)
+  record Copy(
+      PostgresServer server,
+      Pool questions,
+      SharedQuestion<Long> newest,
+      SharedQuestion<CopyState> state,
+      SharedQuestion<Continuity.History> history,
+      Pool snapshots,
+      Pool statements)
       implements Closing {
     @Override
     public void close() {
@@ -71,14 +80,7 @@ final class PostgresStore extends SqlStore<PostgresStore.Copy> {
       if (kind.downstream() && kind.atomic() && kind.history() == CopyKind.History.NONE) {
         server.reads().watchForABalancer(System::nanoTime);
       }
-      String copy =
-          addCopy(
-              name ->
-                  new Copy(
-                      server,
-                      new Pool(name + "-position", 2, PostgresServer.QUICK),
-                      new Pool(name + "-snapshot", 8, PostgresServer.USUAL),
-                      new Pool(name + "-statement", 2, PostgresServer.USUAL)));
+      String copy = addCopy(name -> connect(name, server));
       for (Ingredient one : settings.ingredients()) {
         // A shelter holds cleanup back, and a race with cleanup is what a drawn statement looks
         // for.
@@ -97,6 +99,22 @@ final class PostgresStore extends SqlStore<PostgresStore.Copy> {
     history = new WalHistory(members, !settings.owned());
     abandoned = new AbandonedWal(members);
     pins = new SlotPins(members, options.walBudgetBytes(), settings.owned());
+  }
+
+  private Copy connect(String name, PostgresServer server) {
+    Pool questions = new Pool(name + "-position", 2, PostgresServer.QUICK);
+    Query<Long> newest =
+        Position.QUERY.and(
+            Publication.of(server.layout()).origin(),
+            (at, origin) -> members.requireCurrent(server, at).newest() + origin.era());
+    return new Copy(
+        server,
+        questions,
+        new SharedQuestion<>(questions, () -> server.call(PostgresServer.QUICK, newest::on)),
+        new SharedQuestion<>(questions, () -> Continuity.of(server)),
+        new SharedQuestion<>(questions, () -> Continuity.History.of(server)),
+        new Pool(name + "-snapshot", 8, PostgresServer.USUAL),
+        new Pool(name + "-statement", 2, PostgresServer.USUAL));
   }
 
   /** Not fresh reads: a primary that was deposed still answers them until it finds out. */
@@ -127,20 +145,13 @@ final class PostgresStore extends SqlStore<PostgresStore.Copy> {
 
   @Override
   public CompletableFuture<Long> newest(String name) {
-    Copy copy = copy(name);
-    return copy.questions.call(
-        () ->
-            copy.server.call(
-                PostgresServer.QUICK,
-                connection ->
-                    members.requireCurrent(copy.server, Position.on(connection)).newest()
-                        + Publication.of(copy.server.layout()).origin(connection).era()));
+    return copy(name).newest.ask();
   }
 
   @Override
   public CompletableFuture<CopyState> state(String name) {
     Copy copy = copy(name);
-    CompletableFuture<CopyState> own = copy.questions.call(() -> Continuity.of(copy.server));
+    CompletableFuture<CopyState> own = copy.state.ask();
     return kind.history() == CopyKind.History.NONE
         ? own.thenApply(copy.server.reads()::stateOfTheEndpoint)
         : own.thenCompose(this::withHistory);
@@ -154,8 +165,9 @@ final class PostgresStore extends SqlStore<PostgresStore.Copy> {
     }
     Copy primary = copy(BlockingStore.copyName(found.getAsInt()));
     return primary
-        .questions
-        .call(() -> Continuity.withHistory(own, primary.server))
+        .history
+        .ask()
+        .thenApply(history -> history.addTo(own))
         .exceptionally(silent -> own);
   }
 

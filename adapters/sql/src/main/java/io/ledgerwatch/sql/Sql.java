@@ -136,7 +136,7 @@ public final class Sql {
         .flatMap(first -> first);
   }
 
-  private static void bind(PreparedStatement statement, Object... parameters) throws SQLException {
+  public static void bind(PreparedStatement statement, Object... parameters) throws SQLException {
     for (int i = 0; i < parameters.length; i++) {
       statement.setObject(i + 1, parameters[i]);
     }

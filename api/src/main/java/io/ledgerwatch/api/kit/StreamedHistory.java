@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /**
@@ -37,6 +38,15 @@ public final class StreamedHistory implements AutoCloseable {
   private String branch = "";
   private long highest;
 
+  /** A source's {@link FeedSource#branch} and {@link FeedSource#newest} version. */
+  public interface Tip {
+    String branch();
+
+    long newest();
+  }
+
+  private record PlainTip(String branch, long newest) implements Tip {}
+
   StreamedHistory(String name, FeedSource source, Tail.Limits limits) {
     this.name = name;
     this.source = source;
@@ -61,9 +71,19 @@ public final class StreamedHistory implements AutoCloseable {
   /** Does what {@link io.ledgerwatch.api.RowHistory#changes} describes, and blocks meanwhile. */
   public void changes(KeyRange range, long after, long through, Consumer<Changes> pages)
       throws InterruptedException {
-    long newest = newest();
+    Tip tip = plainTip();
     // Asked even if a tail has the window, so that the answer does not depend on what is cached.
     source.requireKept(after);
+    changes(tip, range, after, through, pages);
+  }
+
+  /**
+   * The same, for a caller that has just asked for the {@link #tip}, and has made sure that the
+   * source keeps the window. So it can ask its server for all of that in one round trip.
+   */
+  public void changes(Tip tip, KeyRange range, long after, long through, Consumer<Changes> pages)
+      throws InterruptedException {
+    long newest = tip.newest();
     BlockingStore.requireReached(newest, through);
     if (after >= through) {
       return;
@@ -122,18 +142,26 @@ public final class StreamedHistory implements AutoCloseable {
 
   /** The source's newest version. Asking here also finds out early that the source went back. */
   public long newest() {
+    return plainTip().newest();
+  }
+
+  private Tip plainTip() {
+    return tip(() -> new PlainTip(source.branch(), source.newest()));
+  }
+
+  /** Asks a question, and drops the cache if the answer shows that the source went back. */
+  public <T extends Tip> T tip(Supplier<T> question) {
     long before = highest();
-    String now = source.branch();
-    long newest = source.newest();
+    T tip = question.get();
     synchronized (this) {
-      if (newest < before || !now.equals(branch)) {
+      if (tip.newest() < before || !tip.branch().equals(branch)) {
         close();
-        branch = now;
-        highest = newest;
+        branch = tip.branch();
+        highest = tip.newest();
       }
-      highest = Math.max(highest, newest);
+      highest = Math.max(highest, tip.newest());
     }
-    return newest;
+    return tip;
   }
 
   /** Closes the feeds and drops what they gave. A later read opens a new one. */

@@ -1,6 +1,5 @@
 package io.ledgerwatch.postgresql.client;
 
-import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 
@@ -17,7 +16,7 @@ public record Position(boolean writable, long newest, long timeline, String star
   /**
    * Aurora shows its WAL only on a writer that decodes it. Any other server is at 0 of timeline 0.
    */
-  private static final String QUERY =
+  private static final String TEXT =
       """
       SELECT NOT pg_is_in_recovery(),
         CASE WHEN hidden THEN '0/1' WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn()
@@ -29,6 +28,17 @@ public record Position(boolean writable, long newest, long timeline, String star
       FROM (SELECT %s AND (pg_is_in_recovery() OR current_setting('wal_level') <> 'logical')) AS wal (hidden)"""
           .formatted(IS_AURORA);
 
+  public static final Query<Position> QUERY =
+      Query.row(
+          row ->
+              new Position(
+                  row.getBoolean(1),
+                  // The server gives the place after the last record, where the next will start.
+                  Lsn.parse(row.getString(2)) - 1,
+                  Long.parseLong(row.getString(3), 16),
+                  row.getString(4)),
+          TEXT);
+
   public boolean showsWal() {
     return newest > 0;
   }
@@ -38,16 +48,6 @@ public record Position(boolean writable, long newest, long timeline, String star
   }
 
   public static Position on(Connection connection) throws SQLException {
-    return Sql.list(
-            connection,
-            row ->
-                new Position(
-                    row.getBoolean(1),
-                    // The server gives the place after the last record, where the next will start.
-                    Lsn.parse(row.getString(2)) - 1,
-                    Long.parseLong(row.getString(3), 16),
-                    row.getString(4)),
-            QUERY)
-        .get(0);
+    return QUERY.on(connection);
   }
 }

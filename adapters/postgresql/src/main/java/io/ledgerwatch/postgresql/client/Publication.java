@@ -5,7 +5,6 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -160,13 +159,18 @@ public record Publication(String name) {
   }
 
   public boolean isOthers(Connection connection) throws SQLException {
-    return line(connection, 1, " AND NOT pg_has_role(pubowner, 'USAGE')").isPresent();
+    return Sql.text(
+            connection, "SELECT 1" + ITSELF + " AND NOT pg_has_role(pubowner, 'USAGE')", name)
+        .isPresent();
+  }
+
+  public Query<Origin> origin() {
+    return Query.rows(row -> origin(row, 1), "SELECT " + ORIGIN + ITSELF, name)
+        .map(all -> all.stream().findFirst().orElse(Origin.UNKNOWN));
   }
 
   public Origin origin(Connection connection) throws SQLException {
-    return Sql.list(connection, row -> origin(row, 1), "SELECT " + ORIGIN + ITSELF, name).stream()
-        .findFirst()
-        .orElse(Origin.UNKNOWN);
+    return origin().on(connection);
   }
 
   private static Origin origin(ResultSet row, int column) throws SQLException {
@@ -186,14 +190,18 @@ public record Publication(String name) {
    * The server leaves changes out with no error while a table is out of it and, from release 18, if
    * it is dropped.
    */
+  public Query<State> state(SchemaNames layout) {
+    return Query.rows(this::state, STATE.replace("{tables}", layout.inCatalog()), name)
+        .and(hasItsSlot(), (states, hasSlot) -> states.isEmpty() ? gone(hasSlot) : states.get(0));
+  }
+
   public State state(Connection connection, SchemaNames layout) throws SQLException {
-    List<State> states =
-        Sql.list(connection, this::state, STATE.replace("{tables}", layout.inCatalog()), name);
-    if (!states.isEmpty()) {
-      return states.get(0);
-    }
+    return state(layout).on(connection);
+  }
+
+  private State gone(boolean hasItsSlot) {
     String breach =
-        hasItsSlot(connection)
+        hasItsSlot
             ? altered()
             : "the run's publication "
                 + name
@@ -202,9 +210,11 @@ public record Publication(String name) {
   }
 
   /** No dump has a slot. */
-  public boolean hasItsSlot(Connection connection) throws SQLException {
-    return Sql.text(connection, "SELECT 1 FROM pg_replication_slots WHERE slot_name = ?", name)
-        .isPresent();
+  public Query<Boolean> hasItsSlot() {
+    return Query.row(
+        row -> row.getBoolean(1),
+        "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = ?)",
+        name);
   }
 
   private String altered() {
@@ -228,8 +238,8 @@ public record Publication(String name) {
   }
 
   /** The empty text if there is none. */
-  public String note(Connection connection) throws SQLException {
-    return line(connection, 2, "").orElse("");
+  public Query<String> note() {
+    return line(2);
   }
 
   public void note(Connection connection, String note) throws SQLException {
@@ -237,8 +247,8 @@ public record Publication(String name) {
   }
 
   /** The empty text if there are none. */
-  public String listings(Connection connection) throws SQLException {
-    return line(connection, 4, "").orElse("");
+  public Query<String> listings() {
+    return line(4);
   }
 
   public void listings(Connection connection, String listings) throws SQLException {
@@ -257,13 +267,13 @@ public record Publication(String name) {
     }
   }
 
-  private Optional<String> line(Connection connection, int number, String condition)
-      throws SQLException {
-    return Sql.text(
-        connection,
-        "SELECT split_part(" + COMMENT + ", E'\\n', ?)" + ITSELF + condition,
-        number,
-        name);
+  private Query<String> line(int number) {
+    return Query.rows(
+            row -> row.getString(1),
+            "SELECT split_part(" + COMMENT + ", E'\\n', ?)" + ITSELF,
+            number,
+            name)
+        .map(lines -> lines.isEmpty() ? "" : lines.get(0));
   }
 
   private void comment(Connection connection, String... lines) throws SQLException {

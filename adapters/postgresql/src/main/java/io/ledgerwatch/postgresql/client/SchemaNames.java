@@ -212,13 +212,19 @@ public record SchemaNames(String database, String schema, LedgerNames columns) i
   @Override
   public void beginSnapshot(Connection connection) throws SQLException {
     PostgresServer.limit(connection, PostgresServer.USUAL);
-    Sql.execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; " + IN_HEAP_ORDER);
-    if (lock(connection, tables())) {
-      Sql.execute(connection, "SELECT 1");
+    String begin = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; " + IN_HEAP_ORDER;
+    try {
+      Sql.execute(connection, begin + "; " + lock(tables()) + "; SELECT 1");
       return;
+    } catch (SQLException e) {
+      if (!UNLOCKABLE.contains(String.valueOf(e.getSQLState()))) {
+        throw e;
+      }
     }
+    Sql.execute(connection, "ROLLBACK");
+    Sql.execute(connection, begin);
     for (SqlTable table : SqlTable.values()) {
-      lock(connection, name(table));
+      Sql.tries(connection, lock(name(table)), UNLOCKABLE::contains);
     }
     Sql.execute(connection, "SELECT 1; SAVEPOINT taken");
   }
@@ -244,8 +250,8 @@ public record SchemaNames(String database, String schema, LedgerNames columns) i
     }
   }
 
-  private static boolean lock(Connection connection, String tables) throws SQLException {
-    return Sql.tries(connection, "LOCK " + tables + " IN ACCESS SHARE MODE", UNLOCKABLE::contains);
+  private static String lock(String tables) {
+    return "LOCK " + tables + " IN ACCESS SHARE MODE";
   }
 
   @Override

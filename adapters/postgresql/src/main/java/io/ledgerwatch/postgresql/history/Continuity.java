@@ -5,7 +5,8 @@ import io.ledgerwatch.postgresql.client.Origin;
 import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.Publication;
-import io.ledgerwatch.sql.Sql;
+import io.ledgerwatch.postgresql.client.Query;
+import java.util.Map;
 import java.util.Optional;
 
 /** The tokens of {@link CopyState}, from views that every role may read. */
@@ -21,33 +22,38 @@ public final class Continuity {
 
   /** A server's life and tail. */
   public static CopyState of(PostgresServer server) {
-    return server.call(
-        PostgresServer.QUICK,
-        connection -> {
-          Position at = Position.on(connection);
-          String life = at.started() + " " + Sql.text(connection, RECOVERED).orElseThrow();
-          return new CopyState(
-              life, life + " " + at.timeline(), "", 0, server.reads().answerers().balances());
-        });
+    Query<String> recovered = Query.row(row -> row.getString(1), RECOVERED);
+    Query<CopyState> query =
+        Position.QUERY.and(
+            recovered,
+            (at, since) -> {
+              String life = at.started() + " " + since;
+              return new CopyState(
+                  life, life + " " + at.timeline(), "", 0, server.reads().answerers().balances());
+            });
+    return server.call(PostgresServer.QUICK, query::on);
   }
 
-  /** The same, with the history that the primary gives. */
-  public static CopyState withHistory(CopyState own, PostgresServer primary) {
-    Slot slot = Slot.of(primary.layout());
-    return primary.call(
-        PostgresServer.QUICK,
-        connection -> {
-          long timeline = Position.on(connection).timeline();
-          String note = slot.note(connection);
-          Origin origin = Publication.of(primary.layout()).origin(connection);
-          String history = timeline + " " + Slot.identity(note) + " from " + origin.start();
-          Optional<Long> from = start(origin, note);
-          // A promoted server goes on with the old primary's WAL, and so does a new slot. So
-          // whatever is gone above the start was lost.
-          long began = origin.followsALoss() ? 0 : from.orElse(CopyState.NOT_RECORDED);
-          return new CopyState(own.life(), own.tail(), history, from.orElse(0L), own.mayGoBack())
-              .begunAt(began);
-        });
+  /** What the primary says of the history, which is every member's. */
+  public record History(long timeline, String note, Origin origin) {
+    public static History of(PostgresServer primary) {
+      Publication publication = Publication.of(primary.layout());
+      Query<History> query =
+          Position.QUERY.and(
+              publication.note().and(publication.origin(), Map::entry),
+              (at, noted) -> new History(at.timeline(), noted.getKey(), noted.getValue()));
+      return primary.call(PostgresServer.QUICK, query::on);
+    }
+
+    public CopyState addTo(CopyState own) {
+      String history = timeline + " " + Slot.identity(note) + " from " + origin.start();
+      Optional<Long> from = start(origin, note);
+      // A promoted server goes on with the old primary's WAL, and so does a new slot. So whatever
+      // is gone above the start was lost.
+      long began = origin.followsALoss() ? 0 : from.orElse(CopyState.NOT_RECORDED);
+      return new CopyState(own.life(), own.tail(), history, from.orElse(0L), own.mayGoBack())
+          .begunAt(began);
+    }
   }
 
   /** The version above which the WAL is the run's history; empty until it has had a slot. */

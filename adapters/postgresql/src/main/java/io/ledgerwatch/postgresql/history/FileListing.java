@@ -1,12 +1,12 @@
 package io.ledgerwatch.postgresql.history;
 
 import io.ledgerwatch.postgresql.client.Publication;
+import io.ledgerwatch.postgresql.client.Query;
 import io.ledgerwatch.postgresql.client.SchemaNames;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.SqlTable;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -78,26 +78,54 @@ public final class FileListing {
     files = Stream.of(words).skip(3).map(TableFile::new).toList();
   }
 
+  /** Those on record, the oldest first, and the present one. */
+  record Listed(List<FileListing> recorded, FileListing now) {
+    boolean isNew() {
+      FileListing last = recorded.isEmpty() ? null : recorded.get(recorded.size() - 1);
+      return last == null
+          || last.logged != now.logged
+          || last.withOldRows != now.withOldRows
+          || !last.files.equals(now.files);
+    }
+
+    List<FileListing> all() {
+      return isNew() ? Stream.concat(recorded.stream(), Stream.of(now)).toList() : recorded;
+    }
+  }
+
+  static Query<Listed> listed(SchemaNames layout) {
+    return Publication.of(layout)
+        .listings()
+        .map(
+            line ->
+                Stream.of(line.split(";", -1))
+                    .filter(text -> !text.isEmpty())
+                    .map(FileListing::new)
+                    .toList())
+        .and(now(layout), Listed::new);
+  }
+
   /** Puts the present one on record if it is new, and gives all on record, the oldest first. */
   public static List<FileListing> update(Connection connection, SchemaNames layout)
       throws SQLException {
-    Publication publication = Publication.of(layout);
-    List<FileListing> all = new ArrayList<>();
-    if (readAll(connection, layout, all)) {
+    Listed listed = listed(layout).on(connection);
+    if (listed.isNew()) {
       Sql.execute(connection, "BEGIN");
       Slot.of(layout).lock(connection);
-      all.clear();
-      if (readAll(connection, layout, all)) {
-        publication.listings(
-            connection,
-            all.stream()
-                .skip(Math.max(0, all.size() - KEPT))
-                .map(FileListing::toString)
-                .collect(Collectors.joining(";")));
+      listed = listed(layout).on(connection);
+      if (listed.isNew()) {
+        List<FileListing> all = listed.all();
+        Publication.of(layout)
+            .listings(
+                connection,
+                all.stream()
+                    .skip(Math.max(0, all.size() - KEPT))
+                    .map(FileListing::toString)
+                    .collect(Collectors.joining(";")));
       }
       Sql.execute(connection, "COMMIT");
     }
-    return all;
+    return listed.all();
   }
 
   /** Whether the tables' ids and values have types that can be read from the raw WAL. */
@@ -107,6 +135,10 @@ public final class FileListing {
   }
 
   static FileListing now(Connection connection, SchemaNames layout) throws SQLException {
+    return now(layout).on(connection);
+  }
+
+  private static Query<FileListing> now(SchemaNames layout) {
     Object[] names =
         Stream.of(SqlTable.values())
             .flatMap(
@@ -114,27 +146,11 @@ public final class FileListing {
                     Stream.of(
                         table.name(), layout.name(table), layout.id(table), layout.column(table)))
             .toArray();
-    return new FileListing(Sql.text(connection, NOW, names).orElseThrow());
+    return Query.row(row -> new FileListing(row.getString(1)), NOW, names);
   }
 
   @Override
   public String toString() {
     return text;
-  }
-
-  /** Says whether the last that it adds is not on record. */
-  private static boolean readAll(Connection connection, SchemaNames layout, List<FileListing> into)
-      throws SQLException {
-    Stream.of(Publication.of(layout).listings(connection).split(";", -1))
-        .filter(text -> !text.isEmpty())
-        .map(FileListing::new)
-        .forEach(into::add);
-    FileListing now = now(connection, layout);
-    FileListing last = into.isEmpty() ? null : into.get(into.size() - 1);
-    return (last == null
-            || last.logged != now.logged
-            || last.withOldRows != now.withOldRows
-            || !last.files.equals(now.files))
-        && into.add(now);
   }
 }

@@ -37,6 +37,7 @@ final class GapFeed implements Feed {
   public long next(Changes into) throws InterruptedException {
     if (successor == null && (!obstacle.isEmpty() || lookIsDue())) {
       successor = fromSlot.apply(raw.complete()).orElse(null);
+      lookedAt = System.nanoTime();
     }
     if (successor != null) {
       raw.close();
@@ -79,10 +80,7 @@ final class GapFeed implements Feed {
   }
 
   private boolean lookIsDue() {
-    long now = System.nanoTime();
-    boolean due = now - lookedAt >= BETWEEN_LOOKS.toNanos();
-    lookedAt = due ? now : lookedAt;
-    return due;
+    return System.nanoTime() - lookedAt >= BETWEEN_LOOKS.toNanos();
   }
 
   /** Until there is a slot, nobody can say where the loss ends. */

@@ -32,9 +32,12 @@ final class Renewal {
   }
 
   /** Fails as "collected" unless the history has every change above a version. */
-  Origin requireWhole(long after) {
-    Publication.State state =
-        primary.call(PostgresServer.QUICK, on -> publication.state(on, layout));
+  void requireWhole(long after) {
+    requireWhole(after, primary.call(PostgresServer.QUICK, publication.state(layout)::on));
+  }
+
+  /** The same, for a caller that has just asked for the publication's state. */
+  void requireWhole(long after, Publication.State state) {
     boolean broken = !state.breach().isEmpty();
     if (broken) {
       primary.run(PostgresServer.USUAL, this::logOldRows);
@@ -55,7 +58,6 @@ final class Renewal {
               + publication.name()
               + ", or loading its tables");
     }
-    return broken ? state.origin().unpublished() : state.origin();
   }
 
   /**
@@ -91,7 +93,7 @@ final class Renewal {
 
   private boolean hasMoved(Connection on, Origin last) throws SQLException {
     return last.cluster().isEmpty()
-        ? !publication.hasItsSlot(on)
+        ? !publication.hasItsSlot().on(on)
         : !last.cluster().equals(Publication.cluster(on));
   }
 
@@ -165,11 +167,11 @@ final class Renewal {
   private void begin(Connection on, Origin last, long known, String cause) throws SQLException {
     boolean moved = hasMoved(on, last);
     long era = last.cluster().isEmpty() ? Lsn.era(known) + (moved ? Lsn.ERA : 0) : last.era();
-    String note = moved ? "" : publication.note(on);
+    String note = moved ? "" : publication.note().on(on);
     Sql.execute(on, "LOCK " + layout.tables() + " IN SHARE MODE");
     FileListing now = FileListing.now(on, layout);
     long start = now.seenAt;
-    String listings = cause.isEmpty() ? publication.listings(on) : now.toString();
+    String listings = cause.isEmpty() ? publication.listings().on(on) : now.toString();
     publication.drop(on);
     String cluster = Publication.cluster(on);
     publication.create(

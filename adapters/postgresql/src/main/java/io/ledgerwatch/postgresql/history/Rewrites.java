@@ -5,12 +5,9 @@ import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.postgresql.client.Lsn;
-import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.PostgresServer;
+import io.ledgerwatch.postgresql.client.Query;
 import io.ledgerwatch.postgresql.client.SchemaNames;
-import io.ledgerwatch.sql.Sql;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.SortedMap;
@@ -56,10 +53,9 @@ final class Rewrites implements AutoCloseable {
    * @param recent whether the slot may still hold one of those
    * @param open whether one is altering them now, and their table too, as a rewrite does
    */
-  private record Columns(
+  record Columns(
       String branch, long flushed, long written, String writers, boolean recent, boolean open) {}
 
-  private final Members members;
   private final Pool scans = new Pool("rewrites", 1, PostgresServer.SLOW);
   private final CrashGuard guard = new CrashGuard();
   private final NavigableMap<Long, Changes> found = new TreeMap<>();
@@ -67,21 +63,17 @@ final class Rewrites implements AutoCloseable {
   private CompletableFuture<Void> scan = CompletableFuture.completedFuture(null);
   private long scannedThrough;
 
-  Rewrites(Members members) {
-    this.members = members;
-  }
-
   /** By its LSN, the changes of each rewrite in a window, with no version. */
-  SortedMap<Long, Changes> between(long after, long through) throws InterruptedException {
-    PostgresServer primary = members.primary();
-    Columns now = primary.call(PostgresServer.QUICK, on -> columns(on, primary.layout()));
+  SortedMap<Long, Changes> between(WalTip tip, long after, long through)
+      throws InterruptedException {
+    Columns now = tip.columns();
     BlockingStore.requireReached(now.flushed - 1, through);
     if (now.open) {
       throw new StoreException(StoreException.Kind.NOT_YET, "someone is altering the run's tables");
     }
     long needed = Math.min(through, alteredBelow(now) - 1);
     if (now.recent && scannedThrough() < needed) {
-      await(scan(primary, now.branch));
+      await(scan(tip.primary(), now.branch));
       BlockingStore.requireReached(scannedThrough(), needed);
     }
     synchronized (this) {
@@ -139,23 +131,21 @@ final class Rewrites implements AutoCloseable {
     }
   }
 
-  private static Columns columns(Connection connection, SchemaNames layout) throws SQLException {
-    return Sql.list(
-            connection,
-            row ->
-                new Columns(
-                    row.getString(1),
-                    Lsn.parse(row.getString(2)),
-                    Lsn.parse(row.getString(3)),
-                    row.getString(4),
-                    row.getBoolean(5),
-                    row.getBoolean(6)),
-            COLUMNS,
-            layout.runName(),
-            SchemaNames.quote(layout.schema()),
-            layout.columns().accountTable(),
-            layout.columns().accountId(),
-            layout.columns().accountBalance())
-        .get(0);
+  static Query<Columns> columns(SchemaNames layout) {
+    return Query.row(
+        row ->
+            new Columns(
+                row.getString(1),
+                Lsn.parse(row.getString(2)),
+                Lsn.parse(row.getString(3)),
+                row.getString(4),
+                row.getBoolean(5),
+                row.getBoolean(6)),
+        COLUMNS,
+        layout.runName(),
+        SchemaNames.quote(layout.schema()),
+        layout.columns().accountTable(),
+        layout.columns().accountId(),
+        layout.columns().accountBalance());
   }
 }

@@ -183,7 +183,7 @@ public record Slot(String name) {
 
   /** What its publication has on record for {@link #identity} and {@link #began}. */
   String note(Connection connection) throws SQLException {
-    return new Publication(name).note(connection);
+    return new Publication(name).note().on(connection);
   }
 
   /** Text that is new each time that {@link #ensure} makes the slot. */

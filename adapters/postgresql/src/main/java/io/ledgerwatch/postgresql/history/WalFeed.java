@@ -130,7 +130,6 @@ final class WalFeed implements Feed {
     if (now - lookedAt < BETWEEN_LOOKS.toNanos()) {
       return;
     }
-    lookedAt = now;
     if (successor != null && successor.wasOvertaken()) {
       dropSuccessor();
     }
@@ -140,6 +139,8 @@ final class WalFeed implements Feed {
       missed = true;
     }
     held().ifPresent(held -> replaceIfDue(held, now));
+    // Counted from the answer, or a slow link would leave no time for reading.
+    lookedAt = System.nanoTime();
   }
 
   private void replaceIfDue(Held held, long now) {

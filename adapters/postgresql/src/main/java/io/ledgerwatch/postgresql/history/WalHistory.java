@@ -24,14 +24,13 @@ public final class WalHistory implements RowHistory, AutoCloseable {
   private final Members members;
   private final WalSource source;
   private final StreamedHistory listed;
-  private final Rewrites rewrites;
+  private final Rewrites rewrites = new Rewrites();
 
   /** {@code guarded} is for a server that outlives the run: see {@link SlotGuard}. */
   public WalHistory(Members members, boolean guarded) {
     this.members = members;
     source = new WalSource(members, guarded);
     listed = StreamedHistory.ofCostlyFeeds("wal", source);
-    rewrites = new Rewrites(members);
   }
 
   @Override
@@ -39,9 +38,12 @@ public final class WalHistory implements RowHistory, AutoCloseable {
       String copy, KeyRange range, long after, long through, Consumer<Changes> pages) {
     return reads.run(
         () -> {
-          long era = source.eraAbove(after);
+          WalTip tip = listed.tip(() -> WalTip.of(members.primary()));
+          new Renewal(tip.primary()).requireWhole(after, tip.state());
+          long era = tip.state().origin().era();
           try {
             read(
+                tip,
                 range,
                 after - era,
                 through - era,
@@ -56,18 +58,18 @@ public final class WalHistory implements RowHistory, AutoCloseable {
         });
   }
 
-  private void read(KeyRange range, long after, long through, Consumer<Changes> pages)
+  private void read(WalTip tip, KeyRange range, long after, long through, Consumer<Changes> pages)
       throws InterruptedException {
     long at = after;
-    for (Map.Entry<Long, Changes> rewrite : rewrites.between(after, through).entrySet()) {
+    for (Map.Entry<Long, Changes> rewrite : rewrites.between(tip, after, through).entrySet()) {
       long version = rewrite.getKey();
       // A feed of the raw WAL may have listed some of them.
       Set<Long> given = new HashSet<>();
-      listed.changes(range, at, version, page -> pages.accept(noting(version, page, given)));
+      listed.changes(tip, range, at, version, page -> pages.accept(noting(version, page, given)));
       pass(version, rewrite.getValue(), key -> range.contains(key) && !given.contains(key), pages);
       at = version;
     }
-    listed.changes(range, at, through, pages);
+    listed.changes(tip, range, at, through, pages);
   }
 
   private static Changes noting(long version, Changes page, Set<Long> itsKeys) {

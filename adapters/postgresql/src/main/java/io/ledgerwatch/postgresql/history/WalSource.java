@@ -6,18 +6,16 @@ import io.ledgerwatch.api.kit.FeedSource;
 import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.postgresql.client.Lsn;
 import io.ledgerwatch.postgresql.client.Members;
-import io.ledgerwatch.postgresql.client.Origin;
 import io.ledgerwatch.postgresql.client.Position;
 import io.ledgerwatch.postgresql.client.PostgresServer;
 import io.ledgerwatch.postgresql.client.Publication;
 import io.ledgerwatch.postgresql.client.SchemaNames;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 
-/** The WAL of whichever server is the primary. */
+/** The WAL of whichever server is the primary. Its branch is told by a {@link WalTip}. */
 public final class WalSource implements FeedSource, AutoCloseable {
   private final Members members;
   private final boolean guarded;
@@ -27,8 +25,6 @@ public final class WalSource implements FeedSource, AutoCloseable {
   /** Where the raw WAL last had something that only the server can decode. */
   private final AtomicLong notPlainAt = new AtomicLong(-1);
 
-  private volatile Origin origin = Origin.UNKNOWN;
-
   /** {@code guarded} is for a server that outlives the run: see {@link SlotGuard}. */
   public WalSource(Members members, boolean guarded) {
     this.members = members;
@@ -36,46 +32,9 @@ public final class WalSource implements FeedSource, AutoCloseable {
     keepers = new WalKeepers(members);
   }
 
-  /**
-   * To be asked before each read. Fails as "collected" unless the history reaches back to a
-   * version, and gives what to add to an LSN of that history to get its version.
-   */
-  long eraAbove(long version) {
-    PostgresServer primary = members.primary();
-    Origin now = primary.call(PostgresServer.QUICK, Publication.of(primary.layout())::origin);
-    origin = version < now.start() ? new Renewal(primary).requireWhole(version) : now;
-    return origin.era();
-  }
-
   @Override
   public long newest() {
     return position(members.primary()).newest();
-  }
-
-  /** A feed also ends with the publication or the files that it reads by. */
-  @Override
-  public String branch() {
-    PostgresServer primary = members.primary();
-    Position at = position(primary);
-    return primary.call(
-        PostgresServer.USUAL,
-        on -> {
-          List<FileListing> listings = FileListing.update(on, primary.layout());
-          Publication.State state = Publication.of(primary.layout()).state(on, primary.layout());
-          return List.of(
-                  primary.endpoint(),
-                  at.timeline(),
-                  at.started(),
-                  state.origin(),
-                  state.breach(),
-                  listings.get(listings.size() - 1).files)
-              .toString();
-        });
-  }
-
-  @Override
-  public void requireKept(long after) {
-    new Renewal(members.primary()).requireWhole(origin.era() + after);
   }
 
   @Override
@@ -108,7 +67,7 @@ public final class WalSource implements FeedSource, AutoCloseable {
     return primary
         .call(
             PostgresServer.USUAL,
-            on -> Continuity.start(publication.origin(on), publication.note(on)))
+            publication.origin().and(publication.note(), Continuity::start)::on)
         .map(version -> version % Lsn.ERA + 1);
   }
 

@@ -1,4 +1,4 @@
-package io.ledgerwatch.jdbc;
+package io.ledgerwatch.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

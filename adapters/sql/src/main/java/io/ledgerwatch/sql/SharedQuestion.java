@@ -1,4 +1,4 @@
-package io.ledgerwatch.jdbc;
+package io.ledgerwatch.sql;
 
 import io.ledgerwatch.api.kit.Pool;
 import java.util.concurrent.Callable;
@@ -9,17 +9,17 @@ import org.jspecify.annotations.Nullable;
  * A question that many callers ask of one server. Those who come before it is sent share its
  * answer, so a slow server builds up no queue, and no answer is older than its caller's call.
  */
-final class SharedQuestion<T> {
+public final class SharedQuestion<T> {
   private final Pool threads;
   private final Callable<T> question;
   private @Nullable CompletableFuture<T> unsent;
 
-  SharedQuestion(Pool threads, Callable<T> question) {
+  public SharedQuestion(Pool threads, Callable<T> question) {
     this.threads = threads;
     this.question = question;
   }
 
-  synchronized CompletableFuture<T> ask() {
+  public synchronized CompletableFuture<T> ask() {
     if (unsent == null || unsent.isDone()) {
       unsent = threads.call(this::send);
     }
