@@ -72,11 +72,6 @@ final class Pulse {
     return Math.min(MAX_PATIENCE_NANOS, (long) (STALL_GROWTH * lateNanos));
   }
 
-  /** For how long a few steps on the node's own loop may wait for their turns. */
-  synchronized long busyNanos() {
-    return Math.min(STUCK_NANOS, (long) (STALL_GROWTH * lateNanos));
-  }
-
   private void run() {
     LeadClaim overdue = overdueClaim();
     if (overdue != null) {

@@ -2,7 +2,12 @@ package io.ledgerwatch.harness.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.api.Commits;
+import io.ledgerwatch.api.ForwardingStore;
+import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.capture.AuditorRoom;
 import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
 import io.ledgerwatch.harness.sim.engine.FleetLoad;
@@ -21,6 +26,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** What a lead auditor has to do must not grow with what the audit has yet to verify. */
@@ -47,32 +54,54 @@ class BusyLeaderSimulationTest {
 
   @Test
   void theLeaderOfALargeRunIsNotReplacedForBeingBusy() {
-    assertThat(Schedules.requireAllHold(2, Schedules.withNoMode(BusySpell::new)))
+    requireOneLeader(seed -> new BusySpell(seed, Specs::large, 7));
+  }
+
+  @Test
+  void norIsThatOfASmallRun() {
+    requireOneLeader(seed -> new BusySpell(seed, spec -> spec, 7));
+  }
+
+  @Test
+  void aLeaderThatStaysBusyStillEndsTheRun() {
+    requireOneLeader(seed -> new BusySpell(seed, Specs::large, Integer.MAX_VALUE));
+  }
+
+  @Test
+  void aLeaderThatWasBusyAWhileAgoIsReplacedPromptlyOnceItIsCutOff() {
+    Schedules.requireAllHold(2, Schedules.withNoMode(CutAfterAStall::new));
+  }
+
+  private static void requireOneLeader(LongFunction<RunSchedule> schedules) {
+    assertThat(Schedules.requireAllHold(2, Schedules.withNoMode(schedules)))
         .doesNotContainKeys("new leader", "a stand-in led");
   }
 
-  /** For 15 s, each turn of the leader's loop takes 2 s. */
+  /** Each of some turns of the leader's loop takes 2 s. */
   private static final class BusySpell extends RunSchedule {
-    BusySpell(long seed) {
-      super(seed, false, drawn -> Specs.lasting(Specs.large(drawn), Duration.ofSeconds(20)));
+    private final int turns;
+
+    BusySpell(long seed, UnaryOperator<RunSpec> nodes, int turns) {
+      super(seed, false, drawn -> Specs.lasting(nodes.apply(drawn), Duration.ofSeconds(20)));
+      this.turns = turns;
       troubled = false;
       reading = false;
     }
 
     @Override
     public void plan() {
-      underLoad(1000, 2000, () -> occupy(world.node(leader().orElseThrow()), 7));
+      underLoad(1000, 2000, () -> occupy(world.node(leader().orElseThrow()), turns));
     }
 
-    private void occupy(SimNode leader, int turns) {
+    private void occupy(SimNode leader, int left) {
       CompletableFuture<Void> turn = new CompletableFuture<>();
       leader.occupy(turn);
       world.after(
           2 * SECOND,
           () -> {
             turn.complete(null);
-            if (turns > 1) {
-              world.after(World.MILLISECOND, () -> occupy(leader, turns - 1));
+            if (left > 1) {
+              world.after(World.MILLISECOND, () -> occupy(leader, left - 1));
             }
           });
     }
@@ -80,6 +109,49 @@ class BusyLeaderSimulationTest {
     @Override
     public void judge(RunState report) {
       requirePass(report);
+    }
+  }
+
+  /** The leader's loop stands still for 3 s. Soon afterwards, the store stops answering it. */
+  private static final class CutAfterAStall extends RunSchedule {
+    private String cut;
+    private String leaderLater;
+
+    CutAfterAStall(long seed) {
+      super(seed, false, drawn -> Specs.lasting(Specs.large(drawn), Duration.ofSeconds(20)));
+      troubled = false;
+      reading = false;
+    }
+
+    @Override
+    public void plan() {
+      underLoad(
+          1000,
+          2000,
+          () -> {
+            String first = leader().orElseThrow();
+            CompletableFuture<Void> stall = new CompletableFuture<>();
+            world.node(first).occupy(stall);
+            world.after(3 * SECOND, () -> stall.complete(null));
+            world.after(4 * SECOND, () -> cut = first);
+            world.after(13 * SECOND, () -> leaderLater = leader().orElse(first));
+          });
+    }
+
+    @Override
+    public Store connect(SimNode node) {
+      return new ForwardingStore(super.connect(node)) {
+        @Override
+        public CompletableFuture<Commits> commit(Transactions batch) {
+          return node.self().equals(cut) ? new CompletableFuture<>() : super.commit(batch);
+        }
+      };
+    }
+
+    @Override
+    public void judge(RunState report) {
+      requirePass(report);
+      require(!leaderLater.equals(cut), Invariant.SETTLES, "it led 9 s later", report);
     }
   }
 
