@@ -31,6 +31,11 @@ public final class ClosableLoop implements Loop {
     loop.schedule(delay, whileOpen(task));
   }
 
+  @Override
+  public void visited() {
+    loop.visited();
+  }
+
   private Runnable whileOpen(Runnable task) {
     return () -> {
       if (!closed) {

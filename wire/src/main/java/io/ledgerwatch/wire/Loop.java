@@ -17,6 +17,9 @@ public interface Loop extends Executor {
 
   void schedule(Duration delay, Runnable task);
 
+  /** Notes that the running task has looked at one more item, for which a simulation charges. */
+  default void visited() {}
+
   /** Runs a task now, and again a period after each run. */
   default void every(Duration period, Runnable task) {
     execute(

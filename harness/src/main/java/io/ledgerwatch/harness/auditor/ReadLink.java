@@ -223,6 +223,9 @@ final class ReadLink implements Readers.Listener {
           // After a failed check nothing is verified, so they would only pile up.
           if (keeper.facts().suspicion() == null && keeper.facts().filings().isEmpty()) {
             keeper.learn(Facts.of(new FirstLists(verifiedWindow, stretches)));
+            if (keeper.facts().part(FirstLists.NONE).isFull()) {
+              keeper.learn(Facts.excluding(FirstLists.OVERFLOW));
+            }
           }
         });
   }

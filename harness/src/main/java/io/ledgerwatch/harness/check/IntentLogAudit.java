@@ -207,7 +207,11 @@ public final class IntentLogAudit {
   }
 
   private long least(ToLongFunction<CellAudit> window) {
-    return cells.stream().mapToLong(window).min().orElseThrow();
+    long least = Long.MAX_VALUE;
+    for (CellAudit cell : cells) {
+      least = Math.min(least, window.applyAsLong(cell));
+    }
+    return least;
   }
 
   /**

@@ -7,12 +7,14 @@ import io.ledgerwatch.harness.reads.FirstLists;
 import io.ledgerwatch.harness.reads.FirstLists.Listing;
 import io.ledgerwatch.harness.reads.ListedSums;
 import io.ledgerwatch.harness.reads.Suspicions;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -42,10 +44,13 @@ final class ListAudit {
   private final AreaNumbers areas;
 
   /** For each copy, its windows that have no gap, by the position at which they end. */
-  private final Map<String, Map<Long, Audited>> audited = new TreeMap<>();
+  private final Map<String, NavigableMap<Long, Audited>> audited = new TreeMap<>();
+
+  /** The same by their heartbeats. */
+  private final Map<String, Map<Heartbeat, Audited>> ends = new HashMap<>();
 
   /** The same for each area. */
-  private final Map<AreaOfACopy, Map<Long, Audited>> auditedAreas = new HashMap<>();
+  private final Map<AreaOfACopy, NavigableMap<Long, Audited>> auditedAreas = new HashMap<>();
 
   ListAudit(Layout layout, AreaNumbers areas) {
     this.areas = areas;
@@ -66,7 +71,7 @@ final class ListAudit {
         TalliedRead read = window.history(copy);
         if (after < through && !read.isGap()) {
           audited
-              .computeIfAbsent(copy, none -> new HashMap<>())
+              .computeIfAbsent(copy, none -> new TreeMap<>())
               .put(
                   through,
                   new Audited(
@@ -75,20 +80,26 @@ final class ListAudit {
               .forEach(
                   (part, sums) ->
                       auditedAreas
-                          .computeIfAbsent(new AreaOfACopy(copy, part), none -> new HashMap<>())
+                          .computeIfAbsent(new AreaOfACopy(copy, part), none -> new TreeMap<>())
                           .put(
                               through,
                               new Audited(after, start.heartbeat, window.heartbeat, sums)));
         }
       }
     }
+    audited.forEach(
+        (copy, its) -> {
+          Map<Heartbeat, Audited> byEnd = new HashMap<>();
+          its.values().forEach(window -> byEnd.put(window.end, window));
+          ends.put(copy, byEnd);
+        });
     List<Suspicions> ofWholeCopies =
         end.positions.keySet().stream()
             .sorted()
             .flatMap(
                 copy ->
                     firstChanged(
-                        audited.getOrDefault(copy, Map.of()),
+                        audited.getOrDefault(copy, Collections.emptyNavigableMap()),
                         first.ofWhole(copy),
                         this::contradictsTheWhole)
                         .stream())
@@ -122,7 +133,7 @@ final class ListAudit {
         .flatMap(
             area ->
                 firstChanged(
-                    auditedAreas.getOrDefault(area.getKey(), Map.of()),
+                    auditedAreas.getOrDefault(area.getKey(), Collections.emptyNavigableMap()),
                     area.getValue(),
                     this::contradictsItsArea)
                     .stream())
@@ -130,7 +141,7 @@ final class ListAudit {
         .map(ListAudit::suspicion);
   }
 
-  private boolean contradictsTheWhole(Map<Long, Audited> windows, Listing one) {
+  private boolean contradictsTheWhole(NavigableMap<Long, Audited> windows, Listing one) {
     return ofItsOwn(windows, one.stretch())
         .or(() -> ofAnyCopy(one))
         .filter(one.sums()::contradict)
@@ -140,7 +151,7 @@ final class ListAudit {
   /**
    * An area may rightly hold one leg of a transfer, so its sums need not be those of whole ones.
    */
-  private boolean contradictsItsArea(Map<Long, Audited> windows, Listing one) {
+  private boolean contradictsItsArea(NavigableMap<Long, Audited> windows, Listing one) {
     boolean member = !layout.kind(one.stretch().copy()).downstream();
     return ofItsOwn(windows, one.stretch())
         .filter(sound -> one.sums().differFrom(sound, member))
@@ -170,9 +181,9 @@ final class ListAudit {
   }
 
   private static Optional<FirstLists.Stretch> firstChanged(
-      Map<Long, Audited> windows,
+      NavigableMap<Long, Audited> windows,
       List<Listing> listed,
-      BiPredicate<Map<Long, Audited>, Listing> contradicts) {
+      BiPredicate<NavigableMap<Long, Audited>, Listing> contradicts) {
     // The audit ends no window at a heartbeat that was not acknowledged, so one may span several.
     Set<Listing> begun = new LinkedHashSet<>();
     for (Listing next : listed) {
@@ -192,15 +203,17 @@ final class ListAudit {
   }
 
   /** Whether it begins where a window does, and can be compared once it is continued. */
-  private static boolean endsWithinAWindow(Map<Long, Audited> windows, FirstLists.Stretch stretch) {
+  private static boolean endsWithinAWindow(
+      NavigableMap<Long, Audited> windows, FirstLists.Stretch stretch) {
     return !windows.containsKey(stretch.through())
-        && windows.keySet().stream().anyMatch(end -> end > stretch.through())
-        && windows.values().stream().anyMatch(window -> window.after == stretch.after());
+        && windows.higherKey(stretch.through()) != null
+        && Objects.requireNonNull(windows.higherEntry(stretch.after())).getValue().after
+            == stretch.after();
   }
 
   /** What the audit found in a stretch, if its windows make up just that. */
   private static Optional<ListedSums> ofItsOwn(
-      Map<Long, Audited> windows, FirstLists.Stretch stretch) {
+      NavigableMap<Long, Audited> windows, FirstLists.Stretch stretch) {
     return Optional.ofNullable(windows.get(stretch.through()))
         .filter(last -> last.end.equals(stretch.end()))
         .flatMap(last -> sums(windows, last, window -> window.after == stretch.after()));
@@ -209,21 +222,23 @@ final class ListAudit {
   /** A stretch with a break in it may hold the rows with which the copy was filled again. */
   private Optional<ListedSums> ofAnyCopy(Listing listing) {
     FirstLists.Stretch stretch = listing.stretch();
-    return audited.values().stream()
+    return audited.entrySet().stream()
         .filter(any -> listing.continues())
         .flatMap(
-            windows ->
-                windows.values().stream()
-                    .filter(last -> last.end.equals(stretch.end()))
+            its ->
+                Stream.ofNullable(ends.getOrDefault(its.getKey(), Map.of()).get(stretch.end()))
                     .flatMap(
                         last ->
-                            sums(windows, last, window -> window.start.equals(stretch.start()))
+                            sums(
+                                its.getValue(),
+                                last,
+                                window -> window.start.equals(stretch.start()))
                                 .stream()))
         .findFirst();
   }
 
   private static Optional<ListedSums> sums(
-      Map<Long, Audited> windows, Audited last, Predicate<Audited> isFirst) {
+      NavigableMap<Long, Audited> windows, Audited last, Predicate<Audited> isFirst) {
     ListedSums sums = last.sums;
     for (Audited window = last; !isFirst.test(window); sums = sums.plus(window.sums)) {
       window = windows.get(window.after);

@@ -29,7 +29,11 @@ public final class Windows {
   /** A new leader or deputy does the work of at most about this long again. */
   private static final long CHECKPOINT_NANOS = 3_000_000_000L;
 
+  /** Half a minute of them. */
+  private static final int MANY = 128;
+
   private final Layout layout;
+  private final Runnable visited;
   private final NavigableMap<Long, Window> all = new TreeMap<>();
   private boolean spares;
 
@@ -37,6 +41,12 @@ public final class Windows {
   private long savedAt;
 
   Windows(Layout layout, Progress from, long now) {
+    this(layout, from, now, () -> {});
+  }
+
+  /** {@code visited} hears of each window that is looked at. */
+  Windows(Layout layout, Progress from, long now, Runnable visited) {
+    this.visited = visited;
     this.layout = layout;
     savedAt = now;
     Window start = new Window(from.heartbeat(), now, 0, true);
@@ -74,7 +84,16 @@ public final class Windows {
   }
 
   Collection<Window> after(long ordinal) {
-    return all.tailMap(ordinal, false).values();
+    return visiting(all.tailMap(ordinal, false));
+  }
+
+  /** Whether a walk through them all is too much work for each answer that comes in. */
+  boolean areMany() {
+    return all.size() > MANY;
+  }
+
+  private Collection<Window> visiting(Map<Long, Window> some) {
+    return new Visited<>(some.values(), visited);
   }
 
   Window last() {
@@ -122,7 +141,7 @@ public final class Windows {
     List<String> preferred = layout.copies().stream().filter(layout::hasMembersPositions).toList();
     Window later = end;
     List<String> agreeing = List.of();
-    for (Window window : all.headMap(end.ordinal(), true).descendingMap().values()) {
+    for (Window window : visiting(all.headMap(end.ordinal(), true).descendingMap())) {
       Long shown =
           preferred.stream()
               .map(window.positions::get)
@@ -160,7 +179,7 @@ public final class Windows {
    * position. That is known only from another copy, and only if both promise the same positions.
    */
   Map<Heartbeat, Long> lastPassedBy(String copy, long ordinal, long newest) {
-    for (Window window : all.tailMap(ordinal, false).descendingMap().values()) {
+    for (Window window : visiting(all.tailMap(ordinal, false).descendingMap())) {
       for (String other : layout.copies()) {
         Long position = window.positions.get(other);
         if (layout.isNumbered(copy)
@@ -181,7 +200,7 @@ public final class Windows {
 
   /** Whether the members have placed a heartbeat that a copy shows at or after its own position. */
   public boolean isPlaced(String copy, long own) {
-    return all.values().stream()
+    return visiting(all).stream()
         .filter(window -> window.positions.getOrDefault(copy, -1L) >= own)
         .findFirst()
         .filter(this::isPlaced)
@@ -268,7 +287,7 @@ public final class Windows {
 
   /** A copy's history between two heartbeats that it shows. */
   public TalliedRead between(Window start, Window end, String copy) {
-    return all.subMap(start.ordinal(), false, end.ordinal(), true).values().stream()
+    return visiting(all.subMap(start.ordinal(), false, end.ordinal(), true)).stream()
         .map(window -> window.histories.get(copy))
         .filter(Objects::nonNull)
         .reduce(TalliedRead::plus)
@@ -285,7 +304,7 @@ public final class Windows {
 
   /** What any of some copies lacks between two heartbeats. */
   List<Hole> holes(Window start, Window end, List<String> copies) {
-    return all.subMap(start.ordinal(), false, end.ordinal(), true).values().stream()
+    return visiting(all.subMap(start.ordinal(), false, end.ordinal(), true)).stream()
         .flatMap(window -> copies.stream().map(window.histories::get))
         .filter(Objects::nonNull)
         .flatMap(reading -> reading.holes().stream())
@@ -295,7 +314,7 @@ public final class Windows {
   /** How to say a copy's own positions as the members'. */
   public RowSearch.Scale scale(String copy) {
     NavigableMap<Long, Long> heartbeats = new TreeMap<>();
-    all.values().stream()
+    visiting(all).stream()
         .filter(window -> window.positions.containsKey(copy))
         .forEach(
             window ->
@@ -340,7 +359,7 @@ public final class Windows {
   }
 
   private Window lastBefore(Window end, Predicate<Window> test) {
-    return all.headMap(end.ordinal(), false).descendingMap().values().stream()
+    return visiting(all.headMap(end.ordinal(), false).descendingMap()).stream()
         .filter(test)
         .findFirst()
         .orElse(verified());

@@ -2,7 +2,7 @@ package io.ledgerwatch.harness.facts;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import io.ledgerwatch.wire.Json;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.zip.CRC32;
@@ -32,13 +32,26 @@ final class Encoded<T> {
   }
 
   /** One of those that were made earlier, if it has the same value. */
-  static <T> Encoded<T> of(T value, Collection<Encoded<T>> earlier) {
-    for (Encoded<T> one : earlier) {
-      if (one.value.equals(value)) {
-        return one;
+  static <T> Encoded<T> of(T value, List<Encoded<T>> earlier) {
+    return all(List.of(value), earlier).get(0);
+  }
+
+  /**
+   * The same for many. Most are in the order that they had, so each search goes on from the last.
+   */
+  static <T> List<Encoded<T>> all(List<? extends T> values, List<Encoded<T>> earlier) {
+    List<Encoded<T>> all = new ArrayList<>();
+    int next = 0;
+    for (T value : values) {
+      Encoded<T> same = null;
+      for (int tried = 0; same == null && tried < earlier.size(); tried++) {
+        Encoded<T> one = earlier.get(next);
+        same = one.value.equals(value) ? one : null;
+        next = (next + 1) % earlier.size();
       }
+      all.add(same == null ? new Encoded<>(value) : same);
     }
-    return new Encoded<>(value);
+    return List.copyOf(all);
   }
 
   /** Those that a node with these hashes lacks. */

@@ -126,8 +126,7 @@ final class Parts {
 
     synchronized List<Encoded<Part<?>>> slices() {
       if (!sliced) {
-        List<Encoded<Part<?>>> earlier = slices;
-        slices = whole().slices().stream().map(one -> Encoded.<Part<?>>of(one, earlier)).toList();
+        slices = Encoded.<Part<?>>all(whole().slices(), slices);
         sliced = true;
       }
       return slices;

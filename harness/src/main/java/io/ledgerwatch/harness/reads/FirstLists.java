@@ -1,15 +1,16 @@
 package io.ledgerwatch.harness.reads;
 
 import io.ledgerwatch.audit.Heartbeat;
+import io.ledgerwatch.harness.facts.Buckets;
 import io.ledgerwatch.harness.facts.Part;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -23,6 +24,10 @@ import java.util.stream.Stream;
  */
 public record FirstLists(long verified, List<Listing> stretches) implements Part<FirstLists> {
   public static final FirstLists NONE = new FirstLists(0, List.of());
+
+  /** For the report of a run in which it was ever {@link #isFull}. */
+  public static final String OVERFLOW =
+      "While the audit was minutes behind, not all that readers first listed of the copies' histories was kept. A copy that changed that part of its past before the audit read it can have been missed.";
 
   /** A list that was on its way while its window was verified is still compared. */
   public static final int WINDOWS_OF_GRACE = 8;
@@ -80,6 +85,10 @@ public record FirstLists(long verified, List<Listing> stretches) implements Part
       return next.continues && next.stretch.after == stretch.through;
     }
 
+    private boolean isNeededAfter(long verified) {
+      return stretch.end.ordinal() > verified - WINDOWS_OF_GRACE;
+    }
+
     private Listing beside(Listing other) {
       return new Listing(stretch, part, sums.plus(other.sums), continues && other.continues);
     }
@@ -116,28 +125,37 @@ public record FirstLists(long verified, List<Listing> stretches) implements Part
   @Override
   public FirstLists merge(FirstLists other) {
     long further = Math.max(verified, other.verified);
+    List<Listing> both = new ArrayList<>(stretches.subList(firstNeeded(further), stretches.size()));
+    // Readers add one listing at a time, several times a second, to as many as the backlog has.
+    for (Listing one : other.stretches) {
+      int at =
+          Collections.binarySearch(both, one, (a, b) -> a.equals(b) ? 0 : IN_ORDER.compare(a, b));
+      if (at < 0 && one.isNeededAfter(further)) {
+        both.add(-at - 1, one);
+      }
+    }
     return new FirstLists(
         further,
-        Stream.concat(stretches.stream(), other.stretches.stream())
-            .filter(one -> one.stretch.end.ordinal() > further - WINDOWS_OF_GRACE)
-            .distinct()
-            .sorted(IN_ORDER)
-            .limit(MAX_STRETCHES)
-            .toList());
+        Collections.unmodifiableList(both.subList(0, Math.min(both.size(), MAX_STRETCHES))));
+  }
+
+  private int firstNeeded(long verifiedWindow) {
+    return (int) stretches.stream().takeWhile(one -> !one.isNeededAfter(verifiedWindow)).count();
+  }
+
+  /** Whether it takes no later listing until the audit has verified more. */
+  public boolean isFull() {
+    return stretches.size() == MAX_STRETCHES;
   }
 
   @Override
   public List<FirstLists> slices() {
-    Map<Long, List<Listing>> some =
-        stretches.stream()
-            .collect(
-                Collectors.groupingBy(
-                    one -> one.stretch.end.ordinal() / HEARTBEATS_IN_A_SLICE,
-                    TreeMap::new,
-                    Collectors.toList()));
     return Stream.concat(
             Stream.of(new FirstLists(verified, List.of())),
-            some.values().stream().map(its -> new FirstLists(0, its)))
+            Buckets.inRuns(
+                stretches,
+                one -> one.stretch.end.ordinal() / HEARTBEATS_IN_A_SLICE,
+                run -> new FirstLists(0, run)))
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.reads;
 
+import io.ledgerwatch.harness.facts.Buckets;
 import io.ledgerwatch.harness.facts.Part;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,6 +45,20 @@ public record JudgedChanges(Map<String, List<Numbers>> numbers) implements Part<
     Map<String, List<Numbers>> both = new TreeMap<>(numbers);
     other.numbers.forEach((origin, its) -> both.merge(origin, its, JudgedChanges::union));
     return new JudgedChanges(both);
+  }
+
+  /** Most origins of a long night are processes that have ended, and those need not travel. */
+  @Override
+  public List<JudgedChanges> slices() {
+    return numbers.isEmpty()
+        ? List.of(this)
+        : Buckets.of(numbers.keySet(), String::hashCode, this::only).toList();
+  }
+
+  private JudgedChanges only(List<String> origins) {
+    Map<String, List<Numbers>> some = new TreeMap<>();
+    origins.forEach(origin -> some.put(origin, numbers.get(origin)));
+    return new JudgedChanges(some);
   }
 
   private static List<Numbers> union(List<Numbers> some, List<Numbers> others) {

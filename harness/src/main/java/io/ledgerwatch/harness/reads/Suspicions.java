@@ -4,6 +4,7 @@ import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.audit.judge.Text;
+import io.ledgerwatch.harness.facts.Buckets;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Part;
 import java.nio.file.Path;
@@ -107,7 +108,7 @@ public record Suspicions(Map<String, Long> raised, List<Suspicion> open)
   public List<Suspicions> slices() {
     return raised.isEmpty()
         ? List.of(this)
-        : raised.keySet().stream().map(origin -> of(Set.of(origin))).toList();
+        : Buckets.of(raised.keySet(), String::hashCode, some -> of(Set.copyOf(some))).toList();
   }
 
   /** A proof stands even if another node, which knew less, has cleared that suspicion. */

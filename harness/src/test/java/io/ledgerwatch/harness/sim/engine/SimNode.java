@@ -32,6 +32,8 @@ public final class SimNode implements Loop, Network {
   private boolean paused;
   private Cores cores;
   private long callNanos;
+  private long visitNanos;
+  private long visits;
 
   /** How many things keep its own loop from running now. */
   private int occupied;
@@ -70,6 +72,21 @@ public final class SimNode implements Loop, Network {
   public void runOn(Cores machine, long nanosPerCall) {
     cores = machine;
     callNanos = nanosPerCall;
+  }
+
+  /** From now on its loop is kept busy for so long by each item that a task has looked at. */
+  public void chargeForVisits(long nanos) {
+    visitNanos = nanos;
+  }
+
+  /** How many items its tasks have looked at so far. */
+  public long visits() {
+    return visits;
+  }
+
+  @Override
+  public void visited() {
+    visits++;
   }
 
   /** Keeps its loop busy until some work is done. {@link #otherThread} goes on meanwhile. */
@@ -183,8 +200,15 @@ public final class SimNode implements Loop, Network {
   void runNow(Runnable task) {
     if (occupied > 0) {
       queued.add(task);
-    } else {
-      runInProcess(task);
+      return;
+    }
+    long before = visits;
+    runInProcess(task);
+    long nanos = (visits - before) * visitNanos;
+    if (nanos > 0) {
+      CompletableFuture<Void> work = new CompletableFuture<>();
+      occupy(work);
+      world.after(nanos, () -> work.complete(null));
     }
   }
 
