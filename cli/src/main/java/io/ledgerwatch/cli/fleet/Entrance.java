@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Decides which run a host of a fleet may start its nodes in. One host, without which no run could
@@ -125,10 +126,27 @@ final class Entrance {
     if (own.stage() == Stage.NEW
         && atWork.isEmpty()
         && panel.isQuorum(panel.hosts().stream().filter(heard::containsKey).toList())) {
-      founding.get().ifPresent(run -> own = new Greeting(Stage.OFFERS, run));
+      toOffer(heard).ifPresent(run -> own = new Greeting(Stage.OFFERS, run));
     }
     return Optional.ofNullable(own.identity())
         .filter(run -> panel.isQuorum(panel.holders(withOwn(others), run)));
+  }
+
+  /** A founder that has lost its disk finds the others waiting with a run that has the prefix. */
+  private Optional<Identity> toOffer(Map<String, Greeting> heard) {
+    Optional<Identity> awaited =
+        Panel.at(Stage.WAITS, heard).stream()
+            .filter(
+                run ->
+                    panel.isQuorum(
+                        Stream.concat(Stream.of(host), panel.holders(heard, run).stream())
+                            .toList()))
+            .findFirst();
+    return switch (awaited.map(store).orElse(Word.DOES_NOT_HOLD)) {
+      case HOLDS -> awaited.map(this::ofThisPlan);
+      case NO_ANSWER -> Optional.empty();
+      case RELEASED, DOES_NOT_HOLD, NO_PREFIX -> founding.get();
+    };
   }
 
   private Identity ofThisPlan(Identity run) {

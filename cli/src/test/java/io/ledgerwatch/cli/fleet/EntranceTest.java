@@ -8,7 +8,6 @@ import io.ledgerwatch.cli.node.Greeting.Stage;
 import io.ledgerwatch.cli.node.Identity;
 import io.ledgerwatch.cli.node.Panel;
 import io.ledgerwatch.cli.node.RunMark.Word;
-import io.ledgerwatch.testing.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -123,14 +122,25 @@ class EntranceTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a replaced founder takes waiting hosts for idle ones",
-      failsWith = "claims of a prefix that its own run holds")
   void aReplacedFounderThatComesBackWithTheOthersClaimsNothing() {
+    Map<String, Greeting> allBack =
+        Map.of("b", waits(OLD), "c", waits(OLD), "d", waits(OLD), "e", waits(OLD));
+    Entrance founder = fresh("a");
+    store = Word.NO_ANSWER;
+    assertThat(founder.hear(allBack)).isEmpty();
     store = Word.HOLDS;
-    fresh("a").hear(Map.of("b", waits(OLD), "c", waits(OLD), "d", waits(OLD), "e", waits(OLD)));
+    assertThat(founder.hear(allBack)).contains(OLD);
 
     assertThat(claims).as("claims of a prefix that its own run holds").isZero();
+  }
+
+  @Test
+  void hostsThatWaitForARunWithNoPrefixKeepNoFounderFromANewOne() {
+    store = Word.RELEASED;
+    Entrance founder = fresh("a");
+    assertThat(founder.hear(Map.of("b", waits(OLD), "c", waits(OLD), "d", waits(OLD)))).isEmpty();
+
+    assertThat(founder.greeting()).isEqualTo(new Greeting(Stage.OFFERS, TONIGHT));
   }
 
   @Test
