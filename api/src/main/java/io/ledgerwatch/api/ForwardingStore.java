@@ -39,6 +39,11 @@ public class ForwardingStore implements Store {
   }
 
   @Override
+  public boolean fillsAtOnce() {
+    return inner.fillsAtOnce();
+  }
+
+  @Override
   public CompletableFuture<Long> newest(String copy) {
     return inner.newest(copy);
   }

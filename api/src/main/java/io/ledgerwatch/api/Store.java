@@ -39,6 +39,13 @@ public interface Store extends AutoCloseable {
   CompletableFuture<Void> fill(KeyRange range, byte[] value);
 
   /**
+   * Whether a {@link #fill} of any size is one short commit. Otherwise a bank is filled in parts.
+   */
+  default boolean fillsAtOnce() {
+    return false;
+  }
+
+  /**
    * The highest version through which the whole of this copy, or its history, can be read now. A
    * copy that shares a history says how far it has applied it.
    */

@@ -66,8 +66,7 @@ public final class HarnessNode implements AutoCloseable {
       Store store,
       Path dataDir,
       TenthsFile tenths,
-      EpochRange epochs,
-      boolean inAFleet) {
+      EpochRange epochs) {
     HarnessNode node = new HarnessNode(spec.on(store), network, spec.bank().viewOf(store), dataDir);
     String self = network.self();
     if (spec.workerNodes().contains(self)) {
@@ -77,7 +76,7 @@ public final class HarnessNode implements AutoCloseable {
       node.startLog();
     }
     if (Roster.of(spec).all().contains(self)) {
-      node.startAuditor(epochs, inAFleet);
+      node.startAuditor(epochs);
     }
     return node;
   }
@@ -110,7 +109,7 @@ public final class HarnessNode implements AutoCloseable {
     loop.execute(() -> new LogNode(spec, network, loop, logDisk));
   }
 
-  private void startAuditor(EpochRange epochs, boolean inAFleet) {
+  private void startAuditor(EpochRange epochs) {
     ThreadLoop loop = loop("auditor");
     ThreadLoop ledgerLoop = loop("ledger");
     ThreadLoop searches = loop("searches");
@@ -146,9 +145,7 @@ public final class HarnessNode implements AutoCloseable {
         () -> {
           AuditorNode auditor = new AuditorNode(spec, network, loop, tools);
           auditor.startReading(reads);
-          if (!inAFleet) {
-            auditor.hurry();
-          }
+          auditor.hurry();
         });
   }
 

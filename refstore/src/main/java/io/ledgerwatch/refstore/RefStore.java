@@ -80,6 +80,11 @@ public final class RefStore implements Store {
   }
 
   @Override
+  public boolean fillsAtOnce() {
+    return true;
+  }
+
+  @Override
   public CompletableFuture<Long> newest(String copy) {
     return tables.newest(copy);
   }

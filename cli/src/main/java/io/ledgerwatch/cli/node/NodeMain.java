@@ -125,8 +125,7 @@ public final class NodeMain {
                 counts.store(),
                 data,
                 new TenthsFile(folder.tenths(name)),
-                mark.map(RunMark::epochs).orElse(EpochRange.ALL),
-                fleetRun.isPresent()),
+                mark.map(RunMark::epochs).orElse(EpochRange.ALL)),
             own(new ThreadLoop("counts")));
       }
       case COMMIT, STORAGE, GATEWAY ->

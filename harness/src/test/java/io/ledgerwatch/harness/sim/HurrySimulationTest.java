@@ -2,18 +2,26 @@ package io.ledgerwatch.harness.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.schedule.BugSchedule;
 import io.ledgerwatch.harness.sim.schedule.LossSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.schedule.SoundSchedule;
 import org.junit.jupiter.api.Test;
 
-/** The auditors of a run on one machine, which wait out no period between its stages. */
+/** The auditors of a real run, which wait out no period between its stages. */
 class HurrySimulationTest {
   @Test
   void aSoundStorePassesWhateverFailsThoughTheAuditorsHurry() {
     assertThat(Schedules.requireAllHold(60, seed -> new SoundSchedule(seed).hurrying()))
         .containsKeys("new leader", "empty disk");
+  }
+
+  @Test
+  void aLargeRunPassesThoughItsAuditorsHurry() {
+    assertThat(
+            Schedules.requireAllHold(4, seed -> new SoundSchedule(seed, Specs::large).hurrying()))
+        .containsKey("slot reused");
   }
 
   @Test

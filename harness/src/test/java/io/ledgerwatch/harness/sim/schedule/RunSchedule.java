@@ -366,7 +366,7 @@ public abstract class RunSchedule extends Schedule {
     }
   }
 
-  /** Has the auditors hurry between the stages, as those of a run on one machine do. */
+  /** Has the auditors hurry between the stages, as those of a real run do. */
   public final RunSchedule hurrying() {
     hurries = true;
     return this;
