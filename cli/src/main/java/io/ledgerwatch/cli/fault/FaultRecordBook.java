@@ -76,7 +76,8 @@ public final class FaultRecordBook implements Closeable {
                 more.applied(),
                 more.reasons(),
                 more.steps(),
-                more.pulse()));
+                more.pulse(),
+                more.lastWords()));
     FaultRecords news =
         new FaultRecords(
             fuller.deeds(),

@@ -13,6 +13,7 @@ import io.ledgerwatch.cli.fleet.Arrival;
 import io.ledgerwatch.cli.fleet.Joining;
 import io.ledgerwatch.cli.node.Holder;
 import io.ledgerwatch.cli.node.Identity;
+import io.ledgerwatch.cli.node.LentPort;
 import io.ledgerwatch.cli.node.RunConnection;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.node.RunMark;
@@ -86,6 +87,7 @@ public final class Deployment implements AutoCloseable {
   private Topology topology;
   private List<String> copies = List.of();
   private @Nullable RunConnection connection;
+  private @Nullable Joining joining;
   private boolean releasing;
 
   /** Whether the rows go too when the prefix is released, as after a check that was refused. */
@@ -135,7 +137,8 @@ public final class Deployment implements AutoCloseable {
       deployment
           .claim(Math.max(accounts, plan.bank().size()), Doctor.FIRST_BALANCE)
           .forEach(warning -> System.err.println("warning: " + warning));
-      deployment.start(node -> !node.role().harness() && node.role() != Role.READER);
+      deployment.site.checkPorts();
+      deployment.startNodes(node -> !node.role().harness() && node.role() != Role.READER);
       return deployment;
     } catch (IOException | RuntimeException e) {
       deployment.close();
@@ -292,9 +295,11 @@ public final class Deployment implements AutoCloseable {
    * @param claim is run if this host begins a run on a real store
    * @return false if there was no run to take part in
    */
-  boolean join(Runnable claim, Duration limit, BooleanSupplier pause) throws IOException {
+  boolean join(Runnable claim, Duration limit, Predicate<Duration> pause) throws IOException {
     site.checkPorts();
-    Optional<Identity> run;
+    Joining begun = new Joining(plan, folder, Objects.requireNonNull(site.host()));
+    joining = begun;
+    boolean joined;
     try (Store real = store.needsClaim() ? store.adapter().open(store.settings()) : null) {
       Optional<Joining.Prefix> prefix =
           Optional.ofNullable(real)
@@ -304,20 +309,17 @@ public final class Deployment implements AutoCloseable {
                           new RunMark(open),
                           claim,
                           marked -> tryLogs(marked, plan.bank().openingAsStored(0))));
-      run =
-          new Joining(plan, folder, Objects.requireNonNull(site.host()), prefix)
-              .await(limit, pause);
+      joined = begun.await(prefix, limit, pause);
+      releasing &= !joined;
     }
-    if (run.isPresent()) {
-      run.get().write(folder);
-      releasing = false;
+    if (joined) {
       connection().close();
       connection = RunConnection.client(folder, Wiring.read(folder));
       if (site.first()) {
         ingredients.resume(store);
       }
     }
-    return run.isPresent();
+    return joined;
   }
 
   private Wiring wiring(Map<String, Address> addresses) {
@@ -353,11 +355,37 @@ public final class Deployment implements AutoCloseable {
    * Starts every node. A fleet's hosts are too small to write a class archive beside their work,
    * and warm nodes have little use for one.
    */
-  void start() throws IOException {
+  void start(BooleanSupplier interrupted) throws IOException {
     if (plan.fleet() == null && !WarmLoop.isAskedFor()) {
       learning = ClassArchive.toLearn(plan.store().kind());
     }
-    start(node -> true);
+    Optional<String> lender = Optional.ofNullable(joining).flatMap(Joining::borrowsFrom);
+    // A launcher that was killed may have left a port marked as lent.
+    for (Node node : site.nodes()) {
+      new LentPort(folder, node.name()).giveBack();
+    }
+    site.checkPorts(
+        site.nodes().stream().filter(node -> !lender.equals(Optional.of(node.name()))).toList());
+    if (lender.isEmpty()) {
+      leaveLobby();
+      startNodes(node -> true);
+      return;
+    }
+    LentPort port = new LentPort(folder, lender.get());
+    port.keep();
+    startNodes(node -> true);
+    NodeProcess process = supervisor.node(port.node()).orElseThrow();
+    Shell.await(
+        () -> port.isWanted() || !process.alive() || interrupted.getAsBoolean(),
+        LentPort.deadlineNanos());
+    leaveLobby();
+    port.giveBack();
+  }
+
+  private void leaveLobby() {
+    if (joining != null) {
+      joining.close();
+    }
   }
 
   /** The class archive that this run is to write. The caller closes it. */
@@ -365,8 +393,7 @@ public final class Deployment implements AutoCloseable {
     return learning;
   }
 
-  private void start(Predicate<Node> wanted) throws IOException {
-    site.checkPorts();
+  private void startNodes(Predicate<Node> wanted) throws IOException {
     List<NodeProcess> processes = new ArrayList<>();
     for (Node node :
         site.nodes().stream().filter(wanted.and(topology.nodes()::contains)).toList()) {
@@ -461,6 +488,7 @@ public final class Deployment implements AutoCloseable {
         store;
         supervisor) {
       store.stopTending();
+      leaveLobby();
       if (connection != null) {
         connection.close();
       }

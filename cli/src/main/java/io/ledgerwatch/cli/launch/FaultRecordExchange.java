@@ -1,12 +1,15 @@
 package io.ledgerwatch.cli.launch;
 
 import io.ledgerwatch.cli.fault.FaultRecordBook;
+import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.harness.auditor.RunObserver;
 import io.ledgerwatch.harness.auditor.RunObserver.Known;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.report.Reporter;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -19,17 +22,18 @@ import java.util.function.BooleanSupplier;
 final class FaultRecordExchange {
   private static final Duration TICK = Duration.ofMillis(25);
 
-  /** How much longer a host that still owes something may be silent before it counts as gone. */
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
-
+  private final Plan plan;
   private final Site site;
   private final RunObserver observer;
   private final FaultRecordBook book;
   private final Reporter reporter;
   private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
   private long askedAt = System.nanoTime();
+  private volatile Duration period = Duration.ZERO;
 
-  FaultRecordExchange(Site site, RunObserver observer, FaultRecordBook book, Reporter reporter) {
+  FaultRecordExchange(
+      Plan plan, Site site, RunObserver observer, FaultRecordBook book, Reporter reporter) {
+    this.plan = plan;
     this.site = site;
     this.observer = observer;
     this.book = book;
@@ -38,12 +42,15 @@ final class FaultRecordExchange {
 
   /** Asks the auditors, and tells them what this launcher knows. */
   CompletableFuture<Optional<Known>> poll() {
+    askedAt = System.nanoTime();
+    period = site.pollPeriod();
     observer.learn(Facts.of(book.known()));
     return observer.poll();
   }
 
   void hear(Known known) {
     if (site.host() != null) {
+      period = site.ownPolling().after(known.state(), plan.duration());
       book.note(known.saved().facts().part(FaultRecords.NONE));
       report(book, reporter);
     }
@@ -77,34 +84,29 @@ final class FaultRecordExchange {
   }
 
   /**
-   * Stays until the launchers have had nothing new to say for as long as a host lingers, so that
-   * every host learns the end, and how the last faults were ended.
+   * Says this host's last word, and stays until its {@link Departure}, so that every host learns
+   * the end, and how the last faults were ended.
    */
   void linger(BooleanSupplier owed, Interrupt interrupt) {
-    FaultRecords last = book.known();
-    long changedAt = System.nanoTime();
-    while (!interrupt.happened()) {
+    List<String> hosts = Objects.requireNonNull(plan.fleet()).hosts();
+    book.note(FaultRecords.lastWordOf(hosts.indexOf(site.host())));
+    askedAt -= period.toNanos();
+    Departure departure =
+        new Departure(hosts.size(), site.linger(), site.polling().nearTheEnd(), System.nanoTime());
+    do {
       tick();
-      if (!last.equals(book.known())) {
-        last = book.known();
-        changedAt = System.nanoTime();
-      }
-      Duration quiet = Duration.ofNanos(System.nanoTime() - changedAt);
-      if (quiet.compareTo(site.linger()) > 0
-          && (quiet.compareTo(site.linger().plus(PATIENCE)) > 0 || !owed.getAsBoolean())) {
-        break;
-      }
-    }
+    } while (!interrupt.happened() && !departure.isDue(book.known(), owed, System.nanoTime()));
     asking.join();
   }
 
-  private boolean isDue() {
-    return asking.isDone() && System.nanoTime() - askedAt > site.pollPeriod().toNanos();
+  /** Whether it is time for the next poll. */
+  boolean isDue() {
+    return asking.isDone() && System.nanoTime() - askedAt >= period.toNanos();
   }
 
-  private void tick() {
+  /** Lets a moment pass, and polls if that is due. */
+  void tick() {
     if (site.host() != null && isDue()) {
-      askedAt = System.nanoTime();
       asking = poll().thenAcceptAsync(answer -> answer.ifPresent(this::hear));
     }
     LockSupport.parkNanos(TICK.toNanos());

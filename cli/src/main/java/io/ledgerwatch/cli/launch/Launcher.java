@@ -349,7 +349,7 @@ public final class Launcher {
             deployment.connection().network(),
             deployment.site().first(),
             System::nanoTime);
-    deployment.start();
+    deployment.start(interrupt::happened);
     watch = new Watch(deployment, observer, reporter(), interrupt, deeds, keepStore);
     keepsEarlier = false;
     List<Reason> objections;
@@ -387,10 +387,10 @@ public final class Launcher {
       if (deployment.site().host() != null) {
         deployment.endFleetRun();
       }
-      watch.linger();
       if (plan.harness().keepLog()) {
-        awaitArchives(deployment, interrupt);
+        awaitArchives(deployment, watch, interrupt);
       }
+      watch.linger();
     }
     return objections;
   }
@@ -407,16 +407,16 @@ public final class Launcher {
   }
 
   /** Every host waits for all log nodes, since each reads from its peers. */
-  private void awaitArchives(Deployment deployment, Interrupt interrupt) {
+  private void awaitArchives(Deployment deployment, Watch ended, Interrupt interrupt) {
     try (ThreadLoop loop = new ThreadLoop("archives")) {
       CompletableFuture<List<String>> unfilled =
           ArchiveWait.start(
               deployment.topology().spec(plan), deployment.connection().network(), loop);
       for (int tick = 0; !unfilled.isDone() && !interrupt.happened(); tick++) {
-        if (tick == 40) {
+        if (tick == 80) {
           reporter().note("Waiting for the log nodes to copy the kept log from each other.");
         }
-        interrupt.sleep(Duration.ofMillis(50));
+        ended.stayInTouch();
       }
       for (String node : unfilled.getNow(List.of())) {
         reporter().note(node + " may lack part of the kept log; `history` needs its peers too.");
@@ -438,8 +438,8 @@ public final class Launcher {
     return deployment.join(
         claim,
         wait.plus(plan.pass().maxPause()),
-        () -> {
-          interrupt.sleep(deployment.site().pollPeriod());
+        pause -> {
+          interrupt.sleep(pause);
           return !interrupt.happened();
         });
   }

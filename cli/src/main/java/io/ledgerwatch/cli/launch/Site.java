@@ -10,6 +10,7 @@ import io.ledgerwatch.cli.plan.Spelling;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.plan.UsageException;
 import io.ledgerwatch.cli.process.Shell;
+import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.wire.Tls;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param first whether it does what only one launcher may do
  * @param watchesClosely whether it polls often and arms bugs. In a large fleet only a few do, or
  *     the launchers would load the auditors more than the run does
- * @param linger how long its nodes stay up after the end, so that every host can learn of it
+ * @param polling that of the hosts that do not watch closely
  */
 record Site(
     @Nullable String host,
@@ -40,18 +41,15 @@ record Site(
     boolean loopback,
     boolean first,
     boolean watchesClosely,
-    Duration pollPeriod,
-    Duration linger) {
-  private static final Duration CLOSE_POLL = Duration.ofMillis(200);
+    Polling polling) {
   private static final Duration GIVING_WAY = Duration.ofSeconds(5);
   private static final int SMALL_FLEET = 40;
-  private static final long POLL_MILLIS_PER_HOST = 5;
 
   static Site of(Plan plan, @Nullable String host, Ports ports) {
     Topology topology = Topology.of(plan).without(Node.Role.MEMBER);
     Plan.Fleet fleet = plan.fleet();
     if (fleet != null) {
-      return inFleet(topology, fleet, host);
+      return inFleet(topology, fleet, host, Roster.of(Topology.of(plan).spec(plan)));
     }
     if (host != null) {
       throw new UsageException("--host needs a plan with fleet.hosts or fleet.hosts_file");
@@ -61,15 +59,20 @@ record Site(
       addresses.put(node.name(), new Address(Address.LOOPBACK, ports.getAsInt()));
     }
     return new Site(
-        null,
-        topology.nodes(),
-        addresses,
-        Address.LOOPBACK,
-        true,
-        true,
-        true,
-        CLOSE_POLL,
-        Duration.ZERO);
+        null, topology.nodes(), addresses, Address.LOOPBACK, true, true, true, Polling.CLOSELY);
+  }
+
+  Polling ownPolling() {
+    return watchesClosely ? Polling.CLOSELY : polling;
+  }
+
+  Duration pollPeriod() {
+    return ownPolling().usual();
+  }
+
+  /** The time in which every host that is in reach learns what one has said. */
+  Duration linger() {
+    return polling.usual().multipliedBy(3).plusSeconds(4);
   }
 
   /**
@@ -77,8 +80,13 @@ record Site(
    * giving way.
    */
   void checkPorts() {
-    long deadline = System.nanoTime() + (host == null ? 0 : pollPeriod.plus(GIVING_WAY).toNanos());
-    for (Node node : nodes) {
+    checkPorts(nodes);
+  }
+
+  void checkPorts(List<Node> some) {
+    long deadline =
+        System.nanoTime() + (host == null ? 0 : pollPeriod().plus(GIVING_WAY).toNanos());
+    for (Node node : some) {
       int port = address(node).port();
       if (!Shell.await(() -> Ports.isFree(bind, port), deadline)) {
         throw new UsageException(
@@ -92,7 +100,8 @@ record Site(
     return Objects.requireNonNull(addresses.get(node.name()));
   }
 
-  private static Site inFleet(Topology topology, Plan.Fleet fleet, @Nullable String host) {
+  private static Site inFleet(
+      Topology topology, Plan.Fleet fleet, @Nullable String host, Roster roster) {
     List<String> hosts = fleet.hosts();
     if (host == null) {
       throw new UsageException("the plan has a fleet: run it on every host with --host NAME");
@@ -113,7 +122,6 @@ record Site(
         hosts.size() <= SMALL_FLEET
             || hosts.indexOf(host) < 3
             || nodes.stream().map(Node::name).anyMatch(lastGroup::contains);
-    Duration slowest = Duration.ofMillis(POLL_MILLIS_PER_HOST * hosts.size());
     // A machine's own name often stands for a loopback address there, which others cannot reach.
     boolean exact = loopback || NetUtil.createByteArrayFromIpAddressString(host) != null;
     return new Site(
@@ -124,8 +132,7 @@ record Site(
         loopback,
         hosts.indexOf(host) == 0,
         close,
-        close ? CLOSE_POLL : slowest,
-        slowest.multipliedBy(3).plusSeconds(4));
+        Polling.among(hosts.size(), roster));
   }
 
   private static boolean isLoopback(String host) {

@@ -77,7 +77,6 @@ final class Watch {
   /** They speak for themselves at the close, though the last reading may show them stopped. */
   private final Set<String> woken = new TreeSet<>();
 
-  private final Pace polls;
   private final Pace saves = new Pace(Duration.ofMillis(500));
   private CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
   private final Pace checks = new Pace(Duration.ofMillis(200));
@@ -113,7 +112,7 @@ final class Watch {
     site = deployment.site();
     supervisor = deployment.supervisor();
     this.book = book;
-    exchange = new FaultRecordExchange(site, observer, book, reporter);
+    exchange = new FaultRecordExchange(plan, site, observer, book, reporter);
     tookPart = site.host() == null || deployment.rejoined();
 
     planter = new BugPlanter(plan, deployment.connection().network());
@@ -136,7 +135,6 @@ final class Watch {
             state().map(RunState::loadStartedAt).isPresent(),
             awake.nanoTime());
     timeNote = new TimeNote(deployment.folder(), observer.time(), InstantSource.system());
-    polls = new Pace(site.pollPeriod());
   }
 
   /** Returns when the run is over, with the launcher's own reasons against a pass. */
@@ -213,6 +211,11 @@ final class Watch {
           .forEach(reporter::note);
     }
     return objections;
+  }
+
+  /** Lets a moment pass after the run has ended, in which the other hosts still hear this one. */
+  void stayInTouch() {
+    exchange.tick();
   }
 
   /** For a run that has ended. In a fleet it keeps the nodes up, and waits for the other hosts. */
@@ -316,7 +319,7 @@ final class Watch {
   }
 
   private Optional<Reason> step(Injector injector, DiskHandIn hearing) {
-    if (poll == null && polls.due()) {
+    if (poll == null && exchange.isDue()) {
       poll = exchange.poll();
     }
     if (poll != null && poll.isDone()) {

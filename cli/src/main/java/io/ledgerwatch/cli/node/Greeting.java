@@ -25,7 +25,7 @@ public record Greeting(Stage stage, @Nullable Identity identity) {
     OFFERS,
     /** It has taken up the offer, or has come back with the run's folder. No node is up. */
     WAITS,
-    /** Its nodes are at work. */
+    /** Its nodes are at work, or are being started. */
     IN,
     /** Its nodes are still up, and it knows that the run has ended. */
     OVER

@@ -89,6 +89,11 @@ public final class Lobby implements AutoCloseable {
     }
   }
 
+  /** The node on whose port this host answers, if it does. */
+  public Optional<String> borrowsFrom() {
+    return Optional.ofNullable(listener).map(SocketNetwork::self);
+  }
+
   /** Whether a host can be reached, and has nothing listening. */
   public boolean isIdle(String other) {
     return nodes(other).stream().limit(DOORS).allMatch(this::refuses);
@@ -96,10 +101,10 @@ public final class Lobby implements AutoCloseable {
 
   @Override
   public void close() {
-    caller.close();
     if (listener != null) {
       listener.close();
     }
+    caller.close();
   }
 
   private CompletableFuture<Greeting> answer() {

@@ -97,6 +97,7 @@ public final class NodeMain {
         run ->
             Greeting.serve(
                 connection.network(), Secret.ofVisitors(wiring), new NodeGreeting(folder, run)));
+    new LentPort(folder, name).take();
     connection.listen();
     LOG.info("{} starts as process {}", name, ProcessHandle.current().pid());
     Network network = connection.network();

@@ -68,10 +68,6 @@ final class RelayLink {
 
   private void ask() {
     long turn = round++;
-    // Once the run has ended, nothing is urgent.
-    if (turn % LeaderUpdate.FULL_EVERY != 0 && keeper.facts().ending() != null) {
-      return;
-    }
     CheckIns.Batch batch = batches.get();
     CheckIns.Batch again = new CheckIns.Batch(batch.workers(), batch.auditors(), List.of());
     boolean[] first = {true};

@@ -54,6 +54,7 @@ public final class FactFiles implements FactKeeper.Shelf {
           .add(Chain.Term.class, "position", null)
           .add(CopyCoverage.class, "refusals", Map.of())
           .add(FaultRecords.class, "applications", List.of())
+          .add(FaultRecords.class, "lastWords", NodeSet.NONE)
           .add(DropCounts.class, "refusals", Map.of())
           .add(Effort.class, "loneTries", Spans.NONE)
           .add(Effort.class, "markers", Spans.NONE)

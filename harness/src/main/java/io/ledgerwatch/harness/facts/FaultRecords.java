@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  * @param applied the index of each of the plan's faults that has taken effect at least once
  * @param pulse grows while a launcher is still applying a fault, so that the close waits for it, or
  *     still ending its faults, so that the other launchers do
+ * @param lastWords the hosts that have heard the ending, and have nothing to add
  */
 public record FaultRecords(
     List<FaultRecord> deeds,
@@ -28,7 +29,8 @@ public record FaultRecords(
     List<Integer> applied,
     List<Reason> reasons,
     List<Step> steps,
-    long pulse)
+    long pulse,
+    NodeSet lastWords)
     implements Part<FaultRecords> {
   public static final FaultRecords NONE = ofApplications(List.of());
 
@@ -52,6 +54,22 @@ public record FaultRecords(
     HOOK_ENDED,
     /** A launcher has seen the end, and has given all of its reasons. */
     FINISHED
+  }
+
+  public FaultRecords(
+      List<FaultRecord> deeds,
+      List<Application> applications,
+      List<Integer> applied,
+      List<Reason> reasons,
+      List<Step> steps,
+      long pulse) {
+    this(deeds, applications, applied, reasons, steps, pulse, NodeSet.NONE);
+  }
+
+  /** The last word of the host that has this index among the fleet's. */
+  public static FaultRecords lastWordOf(int host) {
+    return new FaultRecords(
+        List.of(), List.of(), List.of(), List.of(), List.of(), 0, NodeSet.of("host-" + (host + 1)));
   }
 
   public static FaultRecords of(List<FaultRecord> deeds) {
@@ -90,7 +108,12 @@ public record FaultRecords(
             .limit(MAX_REASONS)
             .toList(),
         all(all, FaultRecords::steps).sorted().toList(),
-        all.stream().mapToLong(FaultRecords::pulse).max().orElse(0));
+        all.stream().mapToLong(FaultRecords::pulse).max().orElse(0),
+        all.stream().map(FaultRecords::lastWords).reduce(NodeSet.NONE, NodeSet::plus));
+  }
+
+  public int countLastWords() {
+    return lastWords.size();
   }
 
   /** Those that no command is known to have ended, the latest first. */
@@ -114,7 +137,7 @@ public record FaultRecords(
   }
 
   public FaultRecords beat() {
-    return new FaultRecords(deeds, applications, applied, reasons, steps, pulse + 1);
+    return new FaultRecords(deeds, applications, applied, reasons, steps, pulse + 1, lastWords);
   }
 
   @Override
@@ -122,12 +145,13 @@ public record FaultRecords(
     return merged(List.of(this, other));
   }
 
+  /** Whoever gets a host's last word gets that host's reasons in the same slice. */
   @Override
   public List<FaultRecords> slices() {
     return Stream.of(
             Stream.of(
                 new FaultRecords(List.of(), List.of(), List.of(), List.of(), steps, pulse),
-                new FaultRecords(deeds, List.of(), applied, reasons, List.of(), 0)),
+                new FaultRecords(deeds, List.of(), applied, reasons, List.of(), 0, lastWords)),
             Buckets.of(applications, Application::number, FaultRecords::ofApplications))
         .flatMap(some -> some)
         .toList();

@@ -59,6 +59,10 @@ public record NodeSet(SortedMap<String, BigInteger> bits) {
     return new NodeSet(rest);
   }
 
+  int size() {
+    return bits.values().stream().mapToInt(BigInteger::bitCount).sum();
+  }
+
   boolean contains(String node) {
     return of(node).minus(this).equals(NONE);
   }
