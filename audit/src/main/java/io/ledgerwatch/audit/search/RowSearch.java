@@ -12,7 +12,6 @@ import io.ledgerwatch.audit.judge.Filings;
 import io.ledgerwatch.audit.judge.Judge;
 import io.ledgerwatch.audit.judge.Text;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,6 +22,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.agrona.collections.Hashing;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the rows of a snapshot that do not follow from an earlier one and the history between. */
@@ -181,9 +182,14 @@ public final class RowSearch {
         .toList();
   }
 
+  /** The keys of any number of slots have only some 65,000 hash codes, so this map mixes them. */
+  static <V> Map<Long, V> byKey() {
+    return new Long2ObjectHashMap<>(16, Hashing.DEFAULT_LOAD_FACTOR, false);
+  }
+
   /** The text of each row; a row that a scan gave twice reads as both values. */
   public static Map<Long, String> values(Capture snapshot) {
-    Map<Long, String> values = new HashMap<>();
+    Map<Long, String> values = byKey();
     for (Rows page : snapshot.rows()) {
       for (int i = 0; i < page.size(); i++) {
         String text = Text.of(page.values(), i);

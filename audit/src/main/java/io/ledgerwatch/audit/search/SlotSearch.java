@@ -11,7 +11,6 @@ import io.ledgerwatch.audit.workload.Workload;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +52,7 @@ public record SlotSearch(Workload workload, Collection<String> members) {
     Map<Long, Map<String, @Nullable String>> found = new TreeMap<>();
     histories.forEach(
         (copy, history) -> {
-          Map<Long, Change> last = new HashMap<>();
+          Map<Long, Change> last = RowSearch.byKey();
           for (Change change : RowSearch.changes(history)) {
             long key = change.key();
             if (!isJudged(copy, key)) {
