@@ -78,4 +78,4 @@ The changed schedules of the simulation also showed an older fault. After a loss
 
 - A successor keeps the progress, the passed windows, the findings and the auditors' tallies. It joins the receipts again from the last window that every cell had cleared, and a log group with no quorum holds that back.
 - The simulation still charges nothing for rows.
-- A proof lists each settlement whose reply was never handed in. That is large if many workers are lost for good at top speed.
+- The proof, the other facts and the allowance for being busy have [changed since](what-grows-on-the-leader.md).

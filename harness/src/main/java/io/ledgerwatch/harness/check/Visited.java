@@ -7,11 +7,11 @@ import java.util.Spliterator;
 import java.util.Spliterators;
 
 /** A view of some items in order, which tells of each one that is looked at. */
-public final class Visited<T> extends AbstractCollection<T> {
+final class Visited<T> extends AbstractCollection<T> {
   private final Collection<T> items;
   private final Runnable visited;
 
-  public Visited(Collection<T> items, Runnable visited) {
+  Visited(Collection<T> items, Runnable visited) {
     this.items = items;
     this.visited = visited;
   }

@@ -89,6 +89,11 @@ public record Chain(List<Term> terms) implements Part<Chain> {
         .toList();
   }
 
+  /** Whether it may have let its earliest terms go. */
+  boolean isFull() {
+    return terms.size() == MAX_TERMS;
+  }
+
   /** What the first heartbeat of a term is known to have come after, and to lack. */
   public Optional<Heartbeat> missedBy(Heartbeat first) {
     return terms.stream().filter(term -> term.id == first.nonce()).findFirst().map(Term::missed);

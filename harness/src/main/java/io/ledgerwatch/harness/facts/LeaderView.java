@@ -53,6 +53,10 @@ public record LeaderView(
                           "The history of %s between versions %d and %d was gone before it was read."
                               .formatted(copy, gap.after().version(), gap.through().version())));
             });
+    if (facts.part(Chain.NONE).isFull() || facts.part(Unanswered.NONE).isFull()) {
+      unread.add(
+          "Only the latest 10,000 changes of the lead auditor were kept. A node that returned with a heartbeat from before those could not be held against them.");
+    }
     Map<Check, Long> checked = new TreeMap<>(checkedThrough);
     facts
         .part(OwnSums.NONE)

@@ -80,6 +80,11 @@ public record Unanswered(List<Heartbeat> heartbeats) implements Part<Unanswered>
         .toList();
   }
 
+  /** Whether it may have let its earliest heartbeats go. */
+  boolean isFull() {
+    return heartbeats.size() == MAX_HEARTBEATS;
+  }
+
   /** The first of them that has the ordinal of a term's last heartbeat, and is another. */
   Optional<LossExhibit.Fork> fork(Chain chain) {
     if (heartbeats.isEmpty()) {

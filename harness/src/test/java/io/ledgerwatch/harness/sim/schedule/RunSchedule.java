@@ -21,6 +21,7 @@ import io.ledgerwatch.harness.capture.AuditorRoom;
 import io.ledgerwatch.harness.deputy.Deputy;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Saved;
+import io.ledgerwatch.harness.log.IntentLogKeeper;
 import io.ledgerwatch.harness.log.reader.LogKeeper;
 import io.ledgerwatch.harness.sim.engine.Broken;
 import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
@@ -124,6 +125,11 @@ public abstract class RunSchedule extends Schedule {
   /** Runs a node's long tasks, which usually take no time. */
   public Executor slowWork(SimNode node) {
     return node;
+  }
+
+  /** The intent log as a node sees it when it leads. */
+  public IntentLogKeeper tended(SimNode node, IntentLogKeeper log) {
+    return log;
   }
 
   /** The reports to be judged, given those of the nodes that have ended. */
@@ -344,7 +350,7 @@ public abstract class RunSchedule extends Schedule {
       AuditorNode.Tools tools =
           new AuditorNode.Tools(
               store,
-              log,
+              tended(node, log),
               new Shelf(node),
               book(node),
               changeFile(node.self()),
