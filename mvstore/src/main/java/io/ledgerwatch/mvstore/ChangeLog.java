@@ -8,8 +8,6 @@ import io.ledgerwatch.api.Values;
 import io.ledgerwatch.mvstore.ChangeBlock.Column;
 import io.ledgerwatch.wire.Columns;
 import io.ledgerwatch.wire.Out;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.EnumSet;
 import java.util.Set;
 
@@ -32,13 +30,10 @@ final class ChangeLog {
   private static final int TABLE_SHIFT = 60;
   private static final int BLOCK_TEXT_BYTES = 256 << 10;
 
-  /** What a node collects at once at top speed. Blocks that are made anew lengthen collections. */
-  private static final int MOST_SPARE_BYTES = 128 << 20;
-
   private final KeyRange keys;
   private final Changes opened = new Changes(0);
   private final Out scratch = new Out(0);
-  private final Deque<ChangeBlock> spare = new ArrayDeque<>();
+  private final SpareBlocks spare = new SpareBlocks();
 
   /** Some columns of the sealed block that was last looked into. */
   private final Changes decoded = new Changes(0);
@@ -54,7 +49,6 @@ final class ChangeLog {
   private long openBlock;
   private long lastVersion;
   private long bytes;
-  private long spareBytes;
   private long everBytes;
 
   ChangeLog(int table) {
@@ -241,11 +235,11 @@ final class ChangeLog {
       ChangeBlock block = blocks[slot(firstBlock)];
       blocks[slot(firstBlock)] = open;
       bytes -= block.heapBytes();
-      if (block.filled == null && spareBytes < MOST_SPARE_BYTES) {
-        spare.push(block);
-        spareBytes += block.heapBytes();
+      if (block.filled == null) {
+        spare.add(block);
       }
     }
+    spare.countACollection();
   }
 
   /** Drops everything. The next change may have any version. */
@@ -285,9 +279,7 @@ final class ChangeLog {
 
   private void seal() {
     if (open.size > 0) {
-      ChangeBlock next = spare.poll();
-      spareBytes -= next == null ? 0 : next.heapBytes();
-      sealAndOpen(next == null ? new ChangeBlock(ChangeBlock.ROWS) : next);
+      sealAndOpen(spare.take());
     }
   }
 
