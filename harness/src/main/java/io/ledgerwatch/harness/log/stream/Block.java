@@ -6,6 +6,8 @@ import java.util.Arrays;
 
 /** A run of one stream's records in memory. */
 final class Block {
+  private static final long MOST_ROOM = 4;
+
   private final Cursor start;
   private byte[] bytes = new byte[64];
   private int size;
@@ -34,6 +36,17 @@ final class Block {
     }
     System.arraycopy(source, offset, bytes, size, length);
     size += length;
+  }
+
+  int roomBytes() {
+    return bytes.length;
+  }
+
+  /** Gives up its spare room, if that is far more than it has used. */
+  void fit() {
+    if (bytes.length > MOST_ROOM * size) {
+      bytes = Arrays.copyOf(bytes, size);
+    }
   }
 
   /** Ends the block, and returns an empty one that takes over its spare room. */

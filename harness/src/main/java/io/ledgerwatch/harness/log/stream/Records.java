@@ -61,6 +61,11 @@ public final class Records {
     return length() - base().offset() + index.memoryBytes();
   }
 
+  /** The room that it keeps for the next records. */
+  int roomBytes() {
+    return tail.roomBytes();
+  }
+
   /** Takes the next whole records. */
   public void append(In records) {
     tail.add(records.array(), records.skip(0), records.remaining());
@@ -106,9 +111,13 @@ public final class Records {
    * @param limit the offset from which records stay in any case
    */
   public void trim(long verified, long limit, long nowNanos) {
-    if (tail.size() > 0 && nowNanos - tailSinceNanos >= BLOCK_NANOS) {
-      tailSinceNanos = nowNanos;
-      cut();
+    if (nowNanos - tailSinceNanos >= BLOCK_NANOS) {
+      // Otherwise a stream would keep room for the largest piece that it ever took, even at rest.
+      tail.fit();
+      if (tail.size() > 0) {
+        tailSinceNanos = nowNanos;
+        cut();
+      }
     }
     int dropped = 0;
     while (dropped + 1 < blocks.size()
