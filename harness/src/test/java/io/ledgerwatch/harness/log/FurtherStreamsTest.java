@@ -3,6 +3,7 @@ package io.ledgerwatch.harness.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.testing.KnownIssue;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class FurtherStreamsTest {
@@ -21,9 +22,6 @@ class FurtherStreamsTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a log node offers no stream until it has heard its peers, and no worker waits",
-      failsWith = "the stream that rests")
   void aWorkerThatReturnsWithALogNodeGoesOnThoughAnotherIsAway() {
     Rig rig = new Rig();
     StreamWriter first = rig.open();
@@ -33,5 +31,21 @@ class FurtherStreamsTest {
     rig.kill("log-1");
     rig.start("log-2");
     assertThat(rig.open().stream()).as("the stream that rests").isEqualTo(first.stream());
+  }
+
+  @Test
+  void itDoesNotWaitForALogNodeThatHasLostItsDisk() {
+    Rig rig = new Rig();
+    StreamWriter first = rig.open();
+    rig.commit(first, 1);
+    first.close();
+    rig.verifyFor(2);
+    rig.kill("log-1");
+    rig.wipe("log-2");
+
+    CompletableFuture<StreamWriter> opened = rig.log.open(0, StreamIds.ANY);
+    rig.run(1);
+
+    assertThat(opened).isDone();
   }
 }

@@ -31,6 +31,9 @@ final class CatchUp {
   /** A peer is taken for gone after so many ticks without an answer. */
   private static final int GONE_TICKS = 16;
 
+  /** Long enough to hear one peer, and then to do without the other. */
+  private static final int SOON_TICKS = GONE_TICKS + 8;
+
   private final List<String> peers;
   private final Network network;
   private final Loop loop;
@@ -47,6 +50,7 @@ final class CatchUp {
   private final Map<String, Integer> silentTicks = new HashMap<>();
   private final Standing standing;
   private boolean trustsDisk;
+  private long ticks;
 
   CatchUp(
       List<String> peers,
@@ -68,6 +72,11 @@ final class CatchUp {
     return trustsDisk || heard.size() == peers.size();
   }
 
+  /** Whether the node has just started, and is about to know them even if a peer is away. */
+  boolean willSoonKnowSeals() {
+    return !knowsSeals() && mayTrustDisk() && ticks < SOON_TICKS;
+  }
+
   boolean isCaughtUp() {
     return knowsSeals()
         && holdings.knowsAllStreams()
@@ -75,6 +84,7 @@ final class CatchUp {
   }
 
   void tick() {
+    ticks++;
     standing.update(isCaughtUp());
     for (String peer : peers) {
       // Silence counts only once the other peer has told its seals.
@@ -107,8 +117,12 @@ final class CatchUp {
     return CompletableFuture.completedFuture(reply);
   }
 
+  private boolean mayTrustDisk() {
+    return standing.isOwn() && !holdings.wiped();
+  }
+
   private void doWithoutAPeer() {
-    if (!trustsDisk && standing.isOwn() && !holdings.wiped()) {
+    if (!trustsDisk && mayTrustDisk()) {
       trustsDisk = true;
       holdings.learntAllStreams();
       holdings.all().forEach(replica -> replica.current |= !replica.copyLost);

@@ -34,6 +34,8 @@ final class Opener {
   /** A third answer makes that node count for the stream at once, so it is worth a short wait. */
   private static final Duration GRACE = Duration.ofMillis(20);
 
+  private static final Duration ASK_AGAIN = Duration.ofMillis(250);
+
   /**
    * Leaps keep to the lower half of the epochs. Each takes up to one in so many of what is left.
    */
@@ -49,8 +51,18 @@ final class Opener {
    */
   record Grant(StreamView view, StreamWriter.Start start, long mark, List<Long> incarnations) {}
 
+  /**
+   * One node's answer.
+   *
+   * @param early whether it has only just started, and will tell in a moment which streams rest
+   */
   record Offer(
-      long incarnation, boolean wiped, boolean unbroken, int highestEpoch, List<Resting> resting) {}
+      long incarnation,
+      boolean wiped,
+      boolean unbroken,
+      int highestEpoch,
+      boolean early,
+      List<Resting> resting) {}
 
   private final RunSpec spec;
   private final Epochs epochs;
@@ -89,11 +101,18 @@ final class Opener {
             GRACE,
             in ->
                 new Offer(
-                    in.fixed(), in.flag(), in.flag(), in.count(), Codec.list(in, Resting::read)));
+                    in.fixed(),
+                    in.flag(),
+                    in.flag(),
+                    in.count(),
+                    in.flag(),
+                    Codec.list(in, Resting::read)));
     loop.when(
         new Poll(network, loop).ask(spec.logGroups().get(group), question, Opener::enough),
         (offers, never) -> {
-          if (enough(offers)) {
+          if (enough(offers) && isTooEarly(offers)) {
+            loop.schedule(ASK_AGAIN, () -> open(worker, ids, group, done));
+          } else if (enough(offers)) {
             new Resumer(
                     spec, network, loop, spec.logGroups().get(group), offers, this::abandon, done)
                 .tryOrElse(ids, busy, () -> choose(worker, ids, group, offers, done));
@@ -101,6 +120,15 @@ final class Opener {
             done.accept(Optional.empty());
           }
         });
+  }
+
+  /**
+   * Whether a stream rests on one node, and the second that it needs is about to say so. A new
+   * stream would add its slots to the store for good.
+   */
+  private static boolean isTooEarly(Map<String, Offer> offers) {
+    return offers.values().stream().anyMatch(Offer::early)
+        && offers.values().stream().filter(offer -> !offer.resting().isEmpty()).count() == 1;
   }
 
   /** Two wiped nodes may both have forgotten an id that they granted. */
