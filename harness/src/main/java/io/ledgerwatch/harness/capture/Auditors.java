@@ -32,6 +32,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The auditors that are up, as the leader's one way to read the store. Used on its loop, where the
@@ -281,6 +283,27 @@ public final class Auditors {
     return pieces.stream()
         .map(holders::get)
         .allMatch(node -> node != null && dispatcher.isUp(node));
+  }
+
+  /**
+   * The pieces in which auditors that are up have a whole snapshot. They are these, unless an
+   * earlier leader had it read in others.
+   */
+  public List<Piece> asHeld(List<Piece> snapshot) {
+    Piece first = snapshot.get(0);
+    Map<Long, Piece> byStart = new HashMap<>();
+    holders.keySet().stream()
+        .filter(piece -> piece.equals(first.within(piece.range())) && holds(List.of(piece)))
+        .sorted(Comparator.comparingLong(piece -> piece.range().to()))
+        .forEach(piece -> byStart.put(piece.range().from(), piece));
+    long end = snapshot.get(snapshot.size() - 1).range().to();
+    List<Piece> held =
+        Stream.iterate(
+                byStart.get(first.range().from()),
+                piece -> piece != null && piece.range().from() < end,
+                piece -> byStart.get(piece.range().to()))
+            .toList();
+    return held.stream().anyMatch(piece -> piece.range().to() == end) ? held : snapshot;
   }
 
   /** How much of the time since then a copy's snapshots were read, and not waited for. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -253,8 +254,9 @@ final class CopyAudit {
     }
     Scan next = scans.peek();
     if (next != null && next.slices != null && next.window.ordinal() <= historyThrough()) {
-      next.slices.judge(
-          windows, next.window, moved, wrong -> pieces.fail(copy, next.window, wrong));
+      next.slices
+          .check()
+          .judge(windows, next.window, moved, wrong -> pieces.fail(copy, next.window, wrong));
     }
   }
 
@@ -354,11 +356,11 @@ final class CopyAudit {
             : done;
     Piece accounts = Piece.snapshot(copy, KeyRange.table(Keys.ACCOUNTS), window.own(copy));
     List<TalliedRead> first = new ArrayList<>();
-    Consumer<TalliedRead> ended =
-        reading -> {
+    ObjLongConsumer<TalliedRead> ended =
+        (reading, servedNanos) -> {
           long now = loop.nanoTime();
           overlap.ended(now - scan.startedAt, now);
-          slicing.ended(scan.slices, reader.auditors().scanningNanos(copy, scan.startedAt), now);
+          slicing.ended(scan.slices, servedNanos, now);
           boolean inParts =
               scan.slices != null || reader.auditors().layout().split(accounts).size() > 1;
           if (reading.isGap() && inParts) {

@@ -24,18 +24,17 @@ import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +57,9 @@ public final class CopyReader {
 
   /** How many positions one request for heartbeats may cover. */
   private long span = Long.MAX_VALUE;
+
+  /** It is worked out once, so that slices stay the same when auditors come and go. */
+  private List<PieceSet> sliceOrder = List.of();
 
   private long answers;
   private long scanned;
@@ -115,12 +117,12 @@ public final class CopyReader {
 
   /** Empty if some of that snapshot is known to be gone. */
   Optional<SlicedScan> slice(Piece accounts, Duration patience) {
-    return Optional.of(accounts)
-        .filter(whole -> holes.in(whole).isEmpty())
-        .map(
-            whole ->
-                new SlicedScan(
-                    scope, auditors, whole, auditors.callsAtOnce(whole, snapshotPieces), patience));
+    if (!holes.in(accounts).isEmpty()) {
+      return Optional.empty();
+    }
+    int atOnce = auditors.callsAtOnce(accounts, snapshotPieces);
+    sliceOrder = sliceOrder.isEmpty() ? ScanOrder.ofSlices(auditors, accounts, atOnce) : sliceOrder;
+    return Optional.of(new SlicedScan(scope, auditors, accounts, sliceOrder, atOnce, patience));
   }
 
   /** The last thing that went wrong. */
@@ -199,6 +201,11 @@ public final class CopyReader {
 
   /** Gives a gap for a snapshot that is gone, and of a history whatever is left. */
   public void read(Piece whole, Consumer<TalliedRead> done) {
+    time(whole, (reading, nanos) -> done.accept(reading));
+  }
+
+  /** The same, with the nanoseconds of its {@link ServedTime}. */
+  public void time(Piece whole, ObjLongConsumer<TalliedRead> done) {
     scan(whole, false, part -> {}, done);
   }
 
@@ -208,9 +215,12 @@ public final class CopyReader {
    * @param overlaps whether it is a snapshot that must not wait for the last one's turns to end
    */
   void scan(
-      Piece whole, boolean overlaps, Consumer<TalliedRead> parts, Consumer<TalliedRead> done) {
+      Piece whole,
+      boolean overlaps,
+      Consumer<TalliedRead> parts,
+      ObjLongConsumer<TalliedRead> done) {
     openReads++;
-    new Reading(whole, overlaps, null, parts, done.andThen(reading -> openReads--)).start();
+    new Reading(whole, overlaps, null, parts, done).start();
   }
 
   /**
@@ -224,9 +234,9 @@ public final class CopyReader {
       SlicedScan slices,
       Runnable startsOver,
       Consumer<TalliedRead> parts,
-      Consumer<TalliedRead> done) {
+      ObjLongConsumer<TalliedRead> done) {
     openReads++;
-    Reading sliced = new Reading(whole, overlaps, slices, parts, done.andThen(all -> openReads--));
+    Reading sliced = new Reading(whole, overlaps, slices, parts, done);
     sliced.start();
     sliced.attempt.schedule(
         slices.patience(),
@@ -247,7 +257,8 @@ public final class CopyReader {
     private final boolean overlaps;
     private final @Nullable SlicedScan slices;
     private final Consumer<TalliedRead> parts;
-    private final Consumer<TalliedRead> done;
+    private final ObjLongConsumer<TalliedRead> done;
+    private final ServedTime served = new ServedTime();
     private final List<Hole> missing;
     private final List<Piece> pieces;
     private final Queue<PieceSet> unread;
@@ -260,7 +271,7 @@ public final class CopyReader {
         boolean overlaps,
         @Nullable SlicedScan slices,
         Consumer<TalliedRead> parts,
-        Consumer<TalliedRead> done) {
+        ObjLongConsumer<TalliedRead> done) {
       this.slices = slices;
       this.overlaps = overlaps;
       this.whole = whole;
@@ -276,10 +287,7 @@ public final class CopyReader {
           holes.served(whole).stream()
               .flatMap(part -> auditors.layout().split(part).stream())
               .toList();
-      List<PieceSet> order = new ArrayList<>(auditors.sets(pieces));
-      // In key order, every auditor would ask the same storage node at once.
-      Collections.shuffle(order, new Random(whole.through()));
-      unread = new ArrayDeque<>(order);
+      unread = new ArrayDeque<>(ScanOrder.ofWhole(auditors, whole, pieces));
     }
 
     void start() {
@@ -315,18 +323,20 @@ public final class CopyReader {
 
     private void tally(PieceSet set, CompletableFuture<Void> ready) {
       boolean single = set.pieces().size() == 1;
+      long askedAt = scope.nanoTime();
       ask(
           attempt,
           ready.thenCompose(yes -> single ? searchingIfGone(set.first(), call(set)) : call(set)),
           tally -> {
             TalliedRead call = new TalliedRead(set.pieces(), tally);
+            served.answered(askedAt, scope.nanoTime());
             calls.add(call);
             total = total.plus(tally);
             tallied += set.pieces().size();
             scanned += whole.snapshot() ? set.pieces().size() : 0;
             readNext();
             if (slices != null) {
-              slices.take(call);
+              slices.check().take(call);
               watchForAStall(slices);
             }
             parts.accept(call);
@@ -372,7 +382,8 @@ public final class CopyReader {
 
     private void finish(TalliedRead reading) {
       attempt.close();
-      done.accept(reading);
+      done.accept(reading, served.nanos());
+      openReads--;
     }
   }
 

@@ -17,12 +17,17 @@ final class ScanSlicing {
   private static final long REST_NANOS = Duration.ofMinutes(10).toNanos();
 
   private boolean underWay;
+
+  /** The slower of the last two readings. One is quick if an earlier leader had much of it read. */
+  private long slowNanos;
+
   private long lastNanos;
   private long wholeNanos;
   private long restUntil;
 
   /** Takes the time of an earlier reading, such as the opening's. */
   ScanSlicing(long knownNanos, long now) {
+    slowNanos = knownNanos;
     lastNanos = knownNanos;
     wholeNanos = knownNanos;
     restUntil = now;
@@ -30,12 +35,12 @@ final class ScanSlicing {
 
   /** A snapshot begins beside a sliced one only if that has stalled. */
   boolean isDue(long now) {
-    return lastNanos > SLOW_NANOS && now - restUntil >= 0 && !underWay;
+    return slowNanos > SLOW_NANOS && now - restUntil >= 0 && !underWay;
   }
 
   /** If no slice is answered for this long, slices are no quicker than the whole. */
   Duration patience() {
-    return Duration.ofNanos(lastNanos / 3);
+    return Duration.ofNanos(slowNanos / 3);
   }
 
   void began() {
@@ -44,6 +49,7 @@ final class ScanSlicing {
 
   /** Takes a reading, with its slices if it was begun so. */
   void ended(@Nullable SlicedScan scan, long tookNanos, long now) {
+    slowNanos = Math.max(lastNanos, tookNanos);
     lastNanos = tookNanos;
     wholeNanos = scan == null ? tookNanos : wholeNanos;
     if (scan != null && (!scan.divides() || tookNanos > TOO_COSTLY * wholeNanos)) {

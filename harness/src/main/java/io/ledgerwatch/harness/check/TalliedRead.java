@@ -42,6 +42,20 @@ public record TalliedRead(
     return pieces.stream().mapToLong(Piece::through).max().orElseThrow();
   }
 
+  /** Whether it has some keys of a piece. */
+  boolean meets(Piece other) {
+    return pieces.stream().anyMatch(piece -> piece.range().intersect(other.range()).isPresent());
+  }
+
+  /** Those of its calls that have keys of some pieces. */
+  public TalliedRead around(List<Piece> others) {
+    List<TalliedRead> near =
+        calls.stream().filter(call -> others.stream().anyMatch(call::meets)).toList();
+    return near.size() == calls.size()
+        ? this
+        : near.stream().reduce(TalliedRead::plus).orElse(this);
+  }
+
   /** Whether nothing is missing but what the store has replaced. */
   boolean covers() {
     return holes.stream().allMatch(Hole::replaced);

@@ -181,7 +181,11 @@ final class SnapshotExaminer {
                 if (snapshot.total().rows().equals(own.total().rows())) {
                   bases.add(
                       other.equals(copy) ? 0 : bases.size(),
-                      new Base(other, start, snapshot, history.pieces()));
+                      new Base(
+                          other,
+                          start,
+                          atHand(snapshot, end.failedPieces(copy)),
+                          history.pieces()));
                 }
               });
     }
@@ -204,11 +208,22 @@ final class SnapshotExaminer {
     return bases;
   }
 
+  /** What a search needs of a sound snapshot, so that little of it has to be read again. */
+  private TalliedRead atHand(TalliedRead sound, List<Piece> failed) {
+    return sound.calls().isEmpty()
+        ? new TalliedRead(auditors.asHeld(sound.pieces()), sound.total(), sound.holes())
+        : sound.around(failed);
+  }
+
   private CompletableFuture<List<RowExhibit>> search(Window end, String copy, Base base) {
     List<Piece> snapshot = end.failedPieces(copy);
     // A base that nobody kept is read again, and may have been damaged since it passed.
     return auditors
         .retally(base.snapshot.pieces())
+        // Otherwise each question would have the failed one's lost pieces read once more.
+        .thenCombine(
+            auditors.retally(snapshot).exceptionally(gone -> PieceTally.ZERO),
+            (again, failed) -> again)
         .thenCompose(
             again ->
                 again.rows().equals(base.snapshot.total().rows())

@@ -7,6 +7,7 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.api.Rows;
 import io.ledgerwatch.api.Snapshots;
 import io.ledgerwatch.api.Store;
+import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.sim.engine.Broken.Invariant;
@@ -21,11 +22,14 @@ import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Beside another user's long transaction, PostgreSQL's scans wade through dead rows. */
@@ -63,6 +67,42 @@ class SlowScanSimulationTest {
             Schedules.requireAllHold(
                 1, Schedules.withNoMode(seed -> new BusyCopies(seed, 16).slowingSuddenly())))
         .containsKey("in time");
+  }
+
+  @Test
+  void soItIsIfScansOfManyPiecesHaveSuddenlySlowed() {
+    requireInTime(
+        seed ->
+            new BusyCopies(seed, 22)
+                .slowingSuddenly()
+                .inManyPieces()
+                .behindTheScan(600, 601, Lost.NOBODY));
+  }
+
+  @Test
+  void andIfTheAuditorThatHasTheLastSnapshotIsLost() {
+    requireInTime(seed -> new BusyCopies(seed, 20).behindTheScan(22_000, 30_000, Lost.READER));
+  }
+
+  @Test
+  void andIfTheLeadAuditorIsLost() {
+    requireInTime(seed -> new BusyCopies(seed, 20).behindTheScan(22_000, 30_000, Lost.LEADER));
+  }
+
+  private static void requireInTime(LongFunction<RunSchedule> schedules) {
+    Map<String, Integer> markers = Schedules.requireAllHold(2, Schedules.withNoMode(schedules));
+
+    assertThat(markers).containsKey("in time").doesNotContainKey("late");
+  }
+
+  @Test
+  void oneRefusalNearItsEndDoesNotMakeASlowReadingSeemQuick() {
+    assertThat(
+            Schedules.requireAllHold(
+                1,
+                Schedules.withNoMode(
+                    seed -> new BusyCopies(seed, 27).inManyPieces().refusingOnce())))
+        .containsKey("warned");
   }
 
   @Test
@@ -142,14 +182,31 @@ class SlowScanSimulationTest {
     }
   }
 
+  private enum Lost {
+    NOBODY,
+    READER,
+    LEADER
+  }
+
   /** Each copy reads a fixed number of rows a second, however it is asked for them. */
   private static final class BusyCopies extends RunSchedule {
+    /** So many that even a whole reading makes its calls in several waves. */
+    private static final int PIECES = 24;
+
     private final Duration whole;
     private final Map<String, Long> busyUntil = new HashMap<>();
     private Instant due = Instant.MAX;
     private long account;
     private boolean sudden;
     private boolean slow = true;
+    private boolean manyPieces;
+    private boolean refuses;
+    private final Map<String, Integer> scans = new HashMap<>();
+
+    /** Who is lost as the damage comes, if that waits for a scan to pass. */
+    private Lost lost;
+
+    private boolean armed;
 
     BusyCopies(long seed, int seconds) {
       super(
@@ -173,18 +230,56 @@ class SlowScanSimulationTest {
       return this;
     }
 
+    BusyCopies inManyPieces() {
+      manyPieces = true;
+      return this;
+    }
+
+    BusyCopies refusingOnce() {
+      refuses = true;
+      return this;
+    }
+
+    /** The damage comes at the worst moment: just after its row has been read. */
+    BusyCopies behindTheScan(long fromMillis, long toMillis, Lost then) {
+      lost = then;
+      underLoad(fromMillis, toMillis, () -> armed = true);
+      return this;
+    }
+
     @Override
     public void plan() {
       underLoad(1, 2, this::lookForAWarning);
       underLoad(500, 600, () -> slow = true);
-      underLoad(
-          sudden ? 3000 : 1000,
-          sudden ? 3100 : 35_000,
-          () -> {
-            account = world.random().nextLong(spec.bank().accounts());
-            Outcast.move(cluster.copy("replica-2"), account, 5);
-            due = Instant.EPOCH.plusNanos(wallNanos()).plus(PROMISED);
-          });
+      if (lost == null) {
+        underLoad(
+            sudden ? 3000 : 1000,
+            sudden ? 3100 : 35_000,
+            () -> damage(world.random().nextLong(spec.bank().accounts())));
+      }
+    }
+
+    private void strikeBehind(SimNode reader, KeyRange read) {
+      damage(read.from());
+      if (lost != Lost.NOBODY) {
+        faults.kill(
+            lost == Lost.LEADER ? leader().orElseThrow() : reader.self(),
+            world.nanosBetween(1000, 15_000));
+      }
+    }
+
+    private void damage(long row) {
+      account = row;
+      Outcast.move(cluster.copy("replica-2"), account, 5);
+      due = Instant.EPOCH.plusNanos(wallNanos()).plus(PROMISED);
+    }
+
+    private List<KeyRange> pieces() {
+      long rows = spec.bank().accounts() / PIECES;
+      return LongStream.range(0, PIECES)
+          .mapToObj(
+              i -> new KeyRange(i * rows, i + 1 < PIECES ? (i + 1) * rows : KeyRange.ALL.to()))
+          .toList();
     }
 
     private void lookForAWarning() {
@@ -199,14 +294,28 @@ class SlowScanSimulationTest {
       if (rows <= 1 || !slow) {
         return CompletableFuture.completedFuture(null);
       }
+      if (refuses && scans.merge(copy, 1, Integer::sum) == PIECES - 1) {
+        return CompletableFuture.failedFuture(
+            new StoreException(StoreException.Kind.UNAVAILABLE, "too many connections"));
+      }
       long from = Math.max(world.nowNanos(), busyUntil.getOrDefault(copy, 0L));
       busyUntil.put(copy, from + whole.toNanos() * rows / accounts);
-      return after(node, Duration.ofNanos(busyUntil.get(copy) - world.nowNanos()));
+      Duration wait = Duration.ofNanos(busyUntil.get(copy) - world.nowNanos());
+      if (armed && copy.equals("replica-2")) {
+        armed = false;
+        world.after(wait.plusMillis(100).toNanos(), () -> strikeBehind(node, range));
+      }
+      return after(node, wait);
     }
 
     @Override
     public Store connect(SimNode node) {
       return new ForwardingStore(super.connect(node)) {
+        @Override
+        public List<KeyRange> partitions() {
+          return manyPieces ? pieces() : super.partitions();
+        }
+
         @Override
         public CompletableFuture<Void> scan(
             String copy, long version, KeyRange range, Consumer<Rows> pages) {
@@ -237,9 +346,7 @@ class SlowScanSimulationTest {
           Invariant.RIGHT_FINDING,
           "account " + account,
           report);
-      if (report.findings().get(0).namedAt().isBefore(due)) {
-        world.mark("in time");
-      }
+      world.mark(report.findings().get(0).namedAt().isBefore(due) ? "in time" : "late");
     }
   }
 
