@@ -38,5 +38,5 @@ None of this has run on a real store.
 
 ## What is left
 
-The first slow snapshot is read whole, because nothing announces it, and a scan cannot be called back. If an auditor is lost, its part of the last snapshot is gone, and the next snapshot is judged only whole.
+The first slow snapshot is read whole, because nothing announces it, and a scan cannot be called back. That [matters only in a small bank](bugs/scans-that-slow-suddenly.md). The loss of an auditor [was mended later](bugs/slow-scans-after-a-lost-auditor.md).
 A reading of over 25 s is a true limit. The opening times it, and the run warns before the load.

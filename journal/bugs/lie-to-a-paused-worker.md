@@ -7,3 +7,5 @@ A run in which the store refused that transfer differs only in those unread byte
 Sending every commit through a second process moves the question to a pause of that one. Waking the worker is possible only where the launcher paused it, and would undo the plan's fault.
 
 What can be done is done: [the reply is read](../late-replies.md) when the worker wakes, and a planned pause is ended at the close.
+
+`PausedWorkerSimulationTest` shows it, and is expected to fail. Its finding is right, and comes 0.25 s after a pause of 35 s.

@@ -1,6 +1,6 @@
 # Damage at rest is reported late when scans are slow
 
-**Found by** the simulation. **Ended, but for the first snapshot after scans slow suddenly or an auditor is lost.**
+**Found by** the simulation. **Ended, but for a small bank [whose scans slow suddenly](scans-that-slow-suddenly.md).**
 
 **How it shows.** With scans of 22 s, damage waits for one scan to end and then for all of the next. With scans of 11 to 19 s that differ between copies, the audit lags by 66.5 s.
 
