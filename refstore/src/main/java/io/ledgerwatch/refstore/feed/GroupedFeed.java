@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupedFeed {
   private static final Duration TICK = Duration.ofMillis(100);
+  private static final long SEARCH_GAP_NANOS = TICK.toNanos() / 2;
   private static final long SILENT_NANOS = FeedCalls.POLL.plusMillis(200).toNanos();
   private static final long FALLBACK_NANOS = 3 * SILENT_NANOS;
 
@@ -39,10 +40,14 @@ public final class GroupedFeed {
 
   private record Asking(String node, boolean leaderOnly) {}
 
-  public GroupedFeed(Network network, Loop loop, int groups) {
+  /** A group that has never had a leader is searched at most once in {@code firstSearchGap}. */
+  public GroupedFeed(Network network, Loop loop, int groups, Duration firstSearchGap) {
     this.network = network;
     this.loop = loop;
-    lanes = IntStream.rangeClosed(1, groups).mapToObj(Lane::new).toList();
+    lanes =
+        IntStream.rangeClosed(1, groups)
+            .mapToObj(group -> new Lane(group, firstSearchGap))
+            .toList();
     loop.every(TICK, this::tick);
   }
 
@@ -108,9 +113,12 @@ public final class GroupedFeed {
     private long through;
     private boolean atItsEnd;
     private long heardAt = loop.nanoTime();
-    private long searchedAt = heardAt - TICK.toNanos();
+    private long searchGapNanos;
+    private long searchedAt;
 
-    Lane(int group) {
+    Lane(int group, Duration firstSearchGap) {
+      searchGapNanos = Math.max(SEARCH_GAP_NANOS, firstSearchGap.toNanos());
+      searchedAt = heardAt - searchGapNanos;
       nodes = RefStoreLayout.commitNodes(group);
     }
 
@@ -135,7 +143,7 @@ public final class GroupedFeed {
       }
       boolean led =
           usual != null && usual.leaderOnly && now - asked.getOrDefault(usual, now) < SILENT_NANOS;
-      if (!led && now - searchedAt >= TICK.toNanos() / 2) {
+      if (!led && now - searchedAt >= searchGapNanos) {
         searchedAt = now;
         nodes.forEach(node -> ask(new Asking(node, true)));
         if (now - heardAt > FALLBACK_NANOS) {
@@ -184,6 +192,7 @@ public final class GroupedFeed {
     }
 
     private void take(Asking whom, Pulled pulled) {
+      searchGapNanos = whom.leaderOnly ? SEARCH_GAP_NANOS : searchGapNanos;
       if (source == null || whom.leaderOnly || whom.equals(source)) {
         source = whom;
         heardAt = loop.nanoTime();

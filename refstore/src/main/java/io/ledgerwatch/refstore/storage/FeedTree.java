@@ -2,6 +2,7 @@ package io.ledgerwatch.refstore.storage;
 
 import io.ledgerwatch.refstore.RefStoreLayout;
 import io.ledgerwatch.refstore.feed.ShardRange;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -58,7 +59,15 @@ final class FeedTree {
       List<Source> usual,
       List<Source> fallbacks,
       boolean relays,
-      boolean urgent) {}
+      boolean urgent) {
+    /**
+     * The least time between two searches for a commit leader, until the first has been heard. The
+     * whole tree's calls would take half of the core of a commit node that is still starting.
+     */
+    Duration firstSearchGap() {
+      return usual.get(0).isCommitNode() ? Duration.ZERO : Duration.ofSeconds(2);
+    }
+  }
 
   static Place place(RefStoreLayout layout, String node) {
     int count = layout.shards();

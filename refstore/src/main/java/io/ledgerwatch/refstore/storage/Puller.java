@@ -43,6 +43,10 @@ final class Puller {
   /** When each source's latest pull was made, while that is open. */
   private final Map<Source, Long> asked = new HashMap<>();
 
+  /** When each commit node last had no log to give. Empty once this node has been current. */
+  private final Map<Source, Long> unreadyAt = new HashMap<>();
+
+  private boolean wasCurrent;
   private @Nullable Source source;
   private long heardAt;
   private long pausedUntil;
@@ -74,7 +78,10 @@ final class Puller {
   }
 
   Puller(Network network, Loop loop, FeedTree.Place place, int commitGroups, Sink sink) {
-    groups = commitGroups == 1 ? null : new GroupedFeed(network, loop, commitGroups);
+    groups =
+        commitGroups == 1
+            ? null
+            : new GroupedFeed(network, loop, commitGroups, place.firstSearchGap());
     this.network = network;
     this.loop = loop;
     this.place = place;
@@ -168,6 +175,10 @@ final class Puller {
     if (isPaused() || (before != null && now - before < FeedCalls.OVERDUE.toNanos())) {
       return;
     }
+    Long unready = unreadyAt.get(from);
+    if (unready != null && now - unready < place.firstSearchGap().toNanos()) {
+      return;
+    }
     asked.put(from, now);
     long after = Math.max(0, sink.position() - rewind);
     rewind = 0;
@@ -189,6 +200,9 @@ final class Puller {
   }
 
   private void failed(Source from, long after, CallException failure) {
+    if (!wasCurrent && from.isCommitNode() && !failure.isRefusal(FeedCalls.TRIMMED)) {
+      unreadyAt.put(from, loop.nanoTime());
+    }
     if (failure.isRefusal(FeedCalls.TRIMMED) && after == sink.position()) {
       if (trimmedAfter != after) {
         trimmedAfter = after;
@@ -221,6 +235,8 @@ final class Puller {
     sink.take(chunks, newest);
     if (newest) {
       currentUntil = loop.nanoTime() + SILENT_NANOS;
+      wasCurrent = true;
+      unreadyAt.clear();
     }
     if (from.equals(source)) {
       heardAt = loop.nanoTime();
