@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 /**
  * Decides which run a host of a fleet may start its nodes in. One host, without which no run could
  * open, is the founder: it offers a new run, and starts once a quorum has taken that up. Every
- * other way in needs proof that the run is still going on.
+ * other way in needs proof that the run is still going on, or the word of a host that has just had
+ * it.
  */
 final class Entrance {
   static final String ENDED =
@@ -83,8 +84,9 @@ final class Entrance {
     Map<String, Greeting> heard = withOwn(others);
     Optional<Identity> live = panel.live(heard);
     Word word = store.apply(mine);
-    if (live.equals(Optional.of(mine)) && word != Word.RELEASED) {
-      return live;
+    boolean goesOn = live.equals(Optional.of(mine)) || Panel.entered(heard).anyMatch(mine::equals);
+    if (goesOn && word != Word.RELEASED) {
+      return Optional.of(mine);
     }
     if (live.isPresent() || Panel.at(Stage.OVER, heard).contains(mine)) {
       throw new UsageException(ENDED);
@@ -107,6 +109,7 @@ final class Entrance {
     Optional<Identity> live =
         panel
             .live(heard)
+            .or(() -> Panel.entered(heard).findFirst())
             .map(this::ofThisPlan)
             .filter(run -> !DISOWNED.contains(store.apply(run)))
             .or(() -> atWork.stream().filter(run -> store.apply(run) == Word.HOLDS).findFirst());

@@ -89,12 +89,12 @@ public final class Joining implements AutoCloseable {
       if (run.isPresent()) {
         run.get().write(folder);
         if (borrowsFrom().isPresent()) {
-          lobby.show(new Greeting(Greeting.Stage.IN, run.get()));
+          lobby.show(new Greeting(Greeting.Stage.ENTERS, run.get()));
         }
         return true;
       }
-      if (heard.isPresent() && System.nanoTime() - deadline >= 0) {
-        if (kept.isPresent() && haveMovedOn(panel, heard.get(), kept.get())) {
+      if (System.nanoTime() - deadline >= 0) {
+        if (kept.isPresent() && haveMovedOn(panel, kept.get())) {
           throw new UsageException(Entrance.ENDED);
         }
         break;
@@ -127,7 +127,8 @@ public final class Joining implements AutoCloseable {
   }
 
   /** Whether a quorum is in reach and not in this run. Otherwise this host may be cut off. */
-  private boolean haveMovedOn(Panel panel, Map<String, Greeting> heard, Identity run) {
+  private boolean haveMovedOn(Panel panel, Identity run) {
+    Map<String, Greeting> heard = lobby.ask(panel.hosts());
     List<String> holders = panel.holders(heard, run);
     return panel.isQuorum(
         panel.hosts().stream()

@@ -30,6 +30,7 @@ final class FaultRecordExchange {
   private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
   private long askedAt = System.nanoTime();
   private volatile Duration period = Duration.ZERO;
+  private volatile boolean wasLed;
 
   FaultRecordExchange(
       Plan plan, Site site, RunObserver observer, FaultRecordBook book, Reporter reporter) {
@@ -43,14 +44,15 @@ final class FaultRecordExchange {
   /** Asks the auditors, and tells them what this launcher knows. */
   CompletableFuture<Optional<Known>> poll() {
     askedAt = System.nanoTime();
-    period = site.pollPeriod();
+    period = polling().usual();
     observer.learn(Facts.of(book.known()));
     return observer.poll();
   }
 
   void hear(Known known) {
     if (site.host() != null) {
-      period = site.ownPolling().after(known.state(), plan.duration());
+      wasLed |= known.state().reachesStore();
+      period = polling().after(known.state(), plan.duration());
       book.note(known.saved().facts().part(FaultRecords.NONE));
       report(book, reporter);
     }
@@ -97,6 +99,13 @@ final class FaultRecordExchange {
       tick();
     } while (!interrupt.happened() && !departure.isDue(book.known(), owed, System.nanoTime()));
     asking.join();
+  }
+
+  /**
+   * Until the store is up there is nothing to watch closely, and a starting node needs the core.
+   */
+  private Polling polling() {
+    return wasLed || site.first() ? site.ownPolling() : site.polling();
   }
 
   /** Whether it is time for the next poll. */

@@ -25,7 +25,9 @@ public record Greeting(Stage stage, @Nullable Identity identity) {
     OFFERS,
     /** It has taken up the offer, or has come back with the run's folder. No node is up. */
     WAITS,
-    /** Its nodes are at work, or are being started. */
+    /** It has just had proof that the run goes on, and is starting its nodes. */
+    ENTERS,
+    /** Its nodes are at work, or should be by now. */
     IN,
     /** Its nodes are still up, and it knows that the run has ended. */
     OVER

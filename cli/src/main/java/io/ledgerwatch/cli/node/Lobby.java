@@ -8,6 +8,7 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,13 +33,31 @@ public final class Lobby implements AutoCloseable {
   /** A fault may have stopped some of a host's nodes. */
   private static final int DOORS = 3;
 
+  /** A host that has stood still for longer may have outlasted the run that it was entering. */
+  private static final Duration PROOF_LASTS = Duration.ofSeconds(5);
+
   private final Wiring wiring;
   private final String host;
   private final Map<String, List<String>> nodesByHost;
   private final SocketNetwork caller;
   private final Set<Identity> expected = new HashSet<>();
   private @Nullable SocketNetwork listener;
-  private volatile Greeting shown = Greeting.NEW;
+  private volatile Shown shown = new Shown(Greeting.NEW);
+
+  /** A greeting, and since when by both clocks, as only one counts while a machine is suspended. */
+  record Shown(Greeting greeting, long sinceNanos, Instant since) {
+    Shown(Greeting greeting) {
+      this(greeting, System.nanoTime(), Instant.now());
+    }
+
+    Greeting at(long nanos, Instant time) {
+      boolean fresh =
+          nanos - sinceNanos < PROOF_LASTS.toNanos() && time.isBefore(since.plus(PROOF_LASTS));
+      return greeting.stage() != Greeting.Stage.ENTERS || fresh
+          ? greeting
+          : new Greeting(Greeting.Stage.IN, greeting.identity());
+    }
+  }
 
   public Lobby(Wiring wiring, String host) {
     this.wiring = wiring;
@@ -73,7 +92,7 @@ public final class Lobby implements AutoCloseable {
 
   /** Gives this answer from now on. */
   public void show(Greeting greeting) {
-    shown = greeting;
+    shown = new Shown(greeting);
     SocketNetwork open = listener;
     if (open == null) {
       String node = nodes(host).get(0);
@@ -108,7 +127,7 @@ public final class Lobby implements AutoCloseable {
   }
 
   private CompletableFuture<Greeting> answer() {
-    return CompletableFuture.completedFuture(shown);
+    return CompletableFuture.completedFuture(shown.at(System.nanoTime(), Instant.now()));
   }
 
   private CompletableFuture<Optional<Greeting>> ask(String other, int door) {

@@ -43,8 +43,17 @@ public record Panel(List<String> hosts) {
 
   /** The runs that some host works in, and that none knows to have ended. */
   public static List<Identity> atWork(Map<String, Greeting> heard) {
+    return Stream.concat(unended(Stage.IN, heard), entered(heard)).distinct().toList();
+  }
+
+  /** The runs for which some host's proof is so fresh that it does for others too. */
+  public static Stream<Identity> entered(Map<String, Greeting> heard) {
+    return unended(Stage.ENTERS, heard);
+  }
+
+  private static Stream<Identity> unended(Stage stage, Map<String, Greeting> heard) {
     List<Identity> over = at(Stage.OVER, heard);
-    return at(Stage.IN, heard).stream().filter(run -> !over.contains(run)).toList();
+    return at(stage, heard).stream().filter(run -> !over.contains(run));
   }
 
   public static List<Identity> at(Stage stage, Map<String, Greeting> heard) {

@@ -64,6 +64,20 @@ class EntranceTest {
   }
 
   @Test
+  void theWordOfOneHostThatIsJustEnteringIsEnoughUnlessTheRunIsKnownToBeOver() {
+    Map<String, Greeting> entering = Map.of("c", new Greeting(Stage.ENTERS, TONIGHT));
+    assertThat(fresh("b").hear(entering)).contains(TONIGHT);
+    assertThat(back("b", TONIGHT).hear(entering)).contains(TONIGHT);
+    assertThat(back("b", OLD).hear(entering)).isEmpty();
+    Map<String, Greeting> ended =
+        Map.of("c", new Greeting(Stage.ENTERS, TONIGHT), "d", new Greeting(Stage.OVER, TONIGHT));
+    assertThatThrownBy(() -> fresh("b").hear(ended)).hasMessage(Joining.OVER_ALREADY);
+    store = Word.RELEASED;
+    assertThat(fresh("b").hear(entering)).isEmpty();
+    assertThatThrownBy(() -> back("b", TONIGHT).hear(entering)).hasMessage(Entrance.ENDED);
+  }
+
+  @Test
   void aReplacedFounderJoinsWithAThirdAwayAndClaimsNothing() {
     assertThat(fresh("a").hear(Map.of("b", in(OLD), "c", in(OLD), "d", in(OLD)))).contains(OLD);
     assertThat(claims).isZero();

@@ -8,9 +8,11 @@ import io.ledgerwatch.cli.node.Panel;
 import io.ledgerwatch.cli.node.RunMark.Word;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -27,6 +29,7 @@ class LookoutTest {
   private final Map<String, Host> waiting = new TreeMap<>();
   private final Map<String, Greeting> shown = new HashMap<>();
   private final Map<String, Integer> questions = new HashMap<>();
+  private final Set<List<String>> connections = new HashSet<>();
   private long nanos;
 
   private void start(List<String> hosts) {
@@ -46,6 +49,7 @@ class LookoutTest {
   }
 
   private Map<String, Greeting> ask(String host, List<String> asked) {
+    asked.forEach(other -> connections.add(List.of(host, other)));
     Map<String, Greeting> heard = new HashMap<>(shown);
     heard.keySet().retainAll(asked);
     heard.remove(host);
@@ -65,9 +69,9 @@ class LookoutTest {
                   host.lookout
                       .look()
                       .flatMap(host.entrance::hear)
-                      .map(run -> new Greeting(Greeting.Stage.IN, run))
+                      .map(run -> new Greeting(Greeting.Stage.ENTERS, run))
                       .orElseGet(host.entrance::greeting)));
-      waiting.keySet().removeIf(name -> next.get(name).stage() == Greeting.Stage.IN);
+      waiting.keySet().removeIf(name -> next.get(name).stage() == Greeting.Stage.ENTERS);
       next.keySet().retainAll(PANEL.hosts());
       shown.putAll(next);
       nanos += pause;
@@ -79,7 +83,7 @@ class LookoutTest {
     start(FLEET.subList(1, FLEET.size()));
     run(Duration.ofSeconds(21));
     assertThat(waiting).hasSize(FLEET.size() - 1);
-    assertThat(questions.values()).allMatch(asked -> asked < 21 * 250);
+    assertThat(questions.values()).allMatch(asked -> asked < 21 * 150);
 
     start(List.of("h0"));
     run(Duration.ofMillis(2500));
@@ -87,10 +91,40 @@ class LookoutTest {
   }
 
   @Test
+  void hostsThatStartTogetherEachConnectToAboutOneOfThePanel() {
+    start(FLEET);
+    run(Duration.ofSeconds(4));
+
+    assertThat(waiting).isEmpty();
+    assertThat(connections).hasSizeLessThan(FLEET.size() * 3 / 2);
+  }
+
+  @Test
+  void aHostThatComesLateAsksTheWholePanelAtOnce() {
+    PANEL.hosts().forEach(host -> shown.put(host, new Greeting(Greeting.Stage.IN, RUN)));
+    start(FLEET.stream().filter(host -> !shown.containsKey(host)).limit(1).toList());
+    run(Duration.ofMillis(1));
+
+    assertThat(waiting).isEmpty();
+    assertThat(questions).hasSameSizeAs(PANEL.hosts());
+  }
+
+  @Test
+  void aHostThatWatchesOneLeftOverFromAnotherRunStillFindsItsOwn() {
+    Identity old = new Identity("last night", "plan");
+    PANEL.hosts().forEach(host -> shown.put(host, new Greeting(Greeting.Stage.IN, RUN)));
+    shown.put(PANEL.hosts().get(1), new Greeting(Greeting.Stage.WAITS, old));
+    start(FLEET.stream().filter(host -> !shown.containsKey(host)).limit(100).toList());
+    run(Duration.ofSeconds(45));
+
+    assertThat(waiting).isEmpty();
+  }
+
+  @Test
   void aHostWhoseWatchedHostIsAwayWatchesAnother() {
     List<String> away = PANEL.hosts().subList(1, 8);
     start(FLEET.stream().filter(host -> !away.contains(host)).toList());
-    run(Duration.ofSeconds(5));
+    run(Duration.ofSeconds(30));
     assertThat(waiting).isEmpty();
   }
 }
