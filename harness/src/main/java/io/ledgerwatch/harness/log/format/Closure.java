@@ -144,8 +144,8 @@ public record Closure(
         stream,
         stint.merge(other.stint),
         Math.min(length, other.length),
-        union(settlements, other.settlements.values()),
-        union(replies, other.replies.values()),
+        both(settlements, other.settlements),
+        both(replies, other.replies),
         flags | other.flags,
         keepsEnd ? retiredAt : other.retiredAt);
   }
@@ -273,6 +273,11 @@ public record Closure(
 
   static Map<Long, Transfer> bySequence(List<Transfer> transfers) {
     return union(Map.of(), transfers);
+  }
+
+  /** A log node merges each closure with itself in every tick, which must cost nothing. */
+  static Map<Long, Transfer> both(Map<Long, Transfer> known, Map<Long, Transfer> more) {
+    return known.equals(more) ? known : union(known, more.values());
   }
 
   /** The first definite outcome of each sequence number stands. */

@@ -62,6 +62,6 @@ public record Stint(int number, long since, long answeredBefore, Map<Long, Trans
         number,
         Math.min(since, other.since),
         Math.max(answeredBefore, other.answeredBefore),
-        Closure.union(inherited, other.inherited.values()));
+        Closure.both(inherited, other.inherited));
   }
 }
