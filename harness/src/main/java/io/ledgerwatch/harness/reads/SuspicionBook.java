@@ -92,11 +92,6 @@ public final class SuspicionBook {
     return latest;
   }
 
-  /** A verified position from before the reads that are under way. */
-  synchronized long earlierVerified() {
-    return earlier.verified;
-  }
-
   /** A copy's tail token from before the reads that are under way; empty if none is known. */
   synchronized String earlierTail(String copy) {
     return earlier.tails.getOrDefault(copy, "");
