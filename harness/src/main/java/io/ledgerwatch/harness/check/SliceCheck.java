@@ -76,7 +76,7 @@ final class SliceCheck {
     TalliedRead base = Objects.requireNonNull(start.snapshots.get(copy()));
     Tally whole = base.total().rows().plus(history.total().rows());
     loop.when(
-        earlier(start, base).thenCombine(bySlice(inFewCalls(history)), SliceCheck::plus),
+        earlier(start, base).thenCompose(parts -> after(history, parts)),
         (parts, failure) -> {
           // Second answers count only if they add up to the first.
           if (failure == null
@@ -85,6 +85,13 @@ final class SliceCheck {
             moved.run();
           }
         });
+  }
+
+  /** The history may have to be read again, which is of no use without parts to add it to. */
+  private CompletableFuture<List<Part>> after(TalliedRead history, List<Part> earlier) {
+    return earlier.size() < 2
+        ? CompletableFuture.completedFuture(List.of())
+        : bySlice(inFewCalls(history)).thenApply(since -> plus(earlier, since));
   }
 
   private static List<Part> plus(List<Part> earlier, List<Part> since) {
