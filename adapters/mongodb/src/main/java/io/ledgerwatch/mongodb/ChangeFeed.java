@@ -5,7 +5,6 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.Names;
-import io.ledgerwatch.api.kit.Pool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,7 +23,6 @@ import org.bson.BsonTimestamp;
  */
 final class ChangeFeed implements Feed {
   private static final int MAX_EVENTS = 4096;
-  private static final int READ_THREADS = 8;
   private static final Duration POLL = Duration.ofMillis(10);
 
   /** The server answers as soon as it has one event. Waiting a little gives it larger batches. */
@@ -32,9 +30,8 @@ final class ChangeFeed implements Feed {
 
   private final Client client;
   private final MongoMember member;
-  private final boolean withBefore;
   private final ClientSession session;
-  private final Pool reads = new Pool("images", READ_THREADS, Duration.ofMinutes(1));
+  private final ImageQueue images;
   private final Map<String, Images.Write> held = new LinkedHashMap<>();
   private BsonInt64 cursor = new BsonInt64(0);
   private long heldVersion;
@@ -44,7 +41,7 @@ final class ChangeFeed implements Feed {
   ChangeFeed(Client client, MongoMember member, long after, boolean withBefore) {
     this.client = client;
     this.member = member;
-    this.withBefore = withBefore;
+    images = new ImageQueue(member, withBefore);
     session = client.session();
     complete = after;
     heldVersion = after;
@@ -52,6 +49,14 @@ final class ChangeFeed implements Feed {
 
   @Override
   public long next(Changes into) throws InterruptedException {
+    if (images.isEmpty()) {
+      List<Images.Commit> commits = fetch();
+      images.add(commits, complete);
+    }
+    return images.give(into);
+  }
+
+  private List<Images.Commit> fetch() throws InterruptedException {
     List<Images.Commit> commits = new ArrayList<>();
     if (cursor.getValue() == 0) {
       release(commits);
@@ -59,14 +64,13 @@ final class ChangeFeed implements Feed {
     } else {
       poll(commits);
     }
-    Images.add(member, reads, commits, withBefore, into);
-    return complete;
+    return commits;
   }
 
   @Override
   public void close() {
     try (session;
-        reads) {
+        images) {
       if (cursor.getValue() != 0) {
         client.run(
             session,

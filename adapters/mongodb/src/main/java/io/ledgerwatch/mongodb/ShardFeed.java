@@ -3,21 +3,19 @@ package io.ledgerwatch.mongodb;
 import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.kit.Feed;
-import io.ledgerwatch.api.kit.Pool;
 import java.time.Duration;
 import java.util.List;
 import org.bson.BsonDocument;
 
 /** The changes on one member of a shard, from as much of its oplog as a majority has. */
 final class ShardFeed implements Feed {
-  private static final int READ_THREADS = 8;
   private static final Duration GATHER = Duration.ofMillis(10);
 
   private final MongoMember member;
   private final ShardOplog oplog;
   private final SeenChanges seen;
   private final Decisions decisions;
-  private final Pool reads = new Pool("images", READ_THREADS, Duration.ofMinutes(1));
+  private final ImageQueue images;
   private long scanned;
   private long given;
 
@@ -25,6 +23,7 @@ final class ShardFeed implements Feed {
     this.member = member;
     this.oplog = oplog;
     this.seen = seen;
+    images = new ImageQueue(member, true);
     given = after;
     decisions = new Decisions(after, entry -> oplog.writes(entry, member));
     oplog.undecidedAt(after).forEach(decisions::add);
@@ -33,11 +32,14 @@ final class ShardFeed implements Feed {
 
   @Override
   public long next(Changes into) throws InterruptedException {
-    if (!read(member.newest())) {
-      Thread.sleep(GATHER.toMillis());
+    if (images.isEmpty()) {
+      if (!read(member.newest())) {
+        Thread.sleep(GATHER.toMillis());
+      }
+      long decided = decisions.completeThrough(scanned);
+      images.add(decisions.take(decided), decided);
     }
-    long complete = decisions.completeThrough(scanned);
-    Images.add(member, reads, decisions.take(complete), true, into);
+    long complete = images.give(into);
     seen.add(given, complete, into);
     given = complete;
     return complete;
@@ -71,6 +73,6 @@ final class ShardFeed implements Feed {
 
   @Override
   public void close() {
-    reads.close();
+    images.close();
   }
 }

@@ -7,6 +7,7 @@ import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import io.ledgerwatch.api.Changes;
+import io.ledgerwatch.api.Keys;
 import io.ledgerwatch.api.kit.BlockingStore;
 import io.ledgerwatch.api.kit.Feed;
 import io.ledgerwatch.api.kit.Retry;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -79,6 +81,29 @@ class ShardOplogIT {
     BsonDocument firstPart = new ShardOplog(server.client).entry(ShardOplog.time(entries.get(0)));
     assertThat(firstPart.getDocument("o")).containsKey("partialTxn");
     assertThat(firstPart.toString().length()).isLessThan(1 << 20);
+  }
+
+  /** The feeds of all shards must have answered before their merger shows any headway. */
+  @Test
+  void aBacklogIsGivenInShortSteps() throws InterruptedException {
+    ShardMember member = member();
+    long start = server.note();
+    int commits = 100;
+    for (int account = 0; account < commits; account++) {
+      server.client.collection().insertOne(Documents.of(Keys.name(account), Snapshots.bytes("5")));
+    }
+    long end = reach(member);
+
+    Changes changes = new Changes(commits);
+    try (Feed feed = member.feed(start, Feed.Purpose.HISTORY)) {
+      long read = feed.next(changes);
+      assertThat(changes.size()).isBetween(1, commits / 10);
+      assertThat(read).isEqualTo(changes.versions().get(changes.size() - 1));
+      while (read < end) {
+        read = feed.next(changes);
+      }
+    }
+    assertThat(changes.keys().toArray()).containsExactly(LongStream.range(0, commits).toArray());
   }
 
   @Test
