@@ -36,7 +36,10 @@ import org.jspecify.annotations.Nullable;
  * borrows its history, a receipt is not fenced but confirmed by {@link KeptReceipts}. Thread-safe.
  */
 public final class Fencer implements Settler {
-  /** A fence that loses needs one more read; the other tries outlast a stale one. */
+  /**
+   * So many tries in a row may settle nothing. A fence that loses needs one more read; the other
+   * tries outlast a stale one. A store whose commits are slow takes only a few fences in each try.
+   */
   private static final int MAX_TRIES = 8;
 
   private static final Duration FIRST_RETRY = Duration.ofMillis(5);
@@ -95,8 +98,11 @@ public final class Fencer implements Settler {
     CompletableFuture<Void> due = new CompletableFuture<>();
     loop.schedule(FIRST_RETRY.multipliedBy((1L << tries) - 1), () -> due.complete(null));
     return due.thenCompose(ignored -> tryOnce(open, (transfer, held) -> true))
-        .thenAccept(settled::putAll)
-        .thenCompose(ignored -> persist(open, settled, tries + 1));
+        .thenCompose(
+            more -> {
+              settled.putAll(more);
+              return persist(open, settled, more.isEmpty() ? tries + 1 : 0);
+            });
   }
 
   private CompletableFuture<Map<Transfer, Transfer>> fence(

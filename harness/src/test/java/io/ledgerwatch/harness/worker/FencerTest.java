@@ -131,6 +131,22 @@ class FencerTest {
   }
 
   @Test
+  void aSlowStoreThatTakesOneFenceAtATimeSettlesThemAll() {
+    store.watch(
+        new SimStore.Witness() {
+          @Override
+          public Commits.Status overrule(Transactions batch, int transaction) {
+            return transaction == 0 ? null : Commits.Status.REFUSED;
+          }
+        });
+
+    assertThat(settle(LongStream.range(0, 40).toArray()).join())
+        .hasSize(40)
+        .extracting(Transfer::outcome)
+        .containsOnly(Outcome.ABORTED);
+  }
+
+  @Test
   void aReceiptStaysBesideABorrowerOfAShardedStoreAndCountsOnceNoShardCanLoseIt() {
     ShardLogs logs = mock(ShardLogs.class);
     CompletableFuture<Long> durable = new CompletableFuture<>();
