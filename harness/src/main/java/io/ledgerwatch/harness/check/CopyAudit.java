@@ -236,7 +236,8 @@ final class CopyAudit {
       finding = true;
       MissingHeartbeats outrunning =
           new MissingHeartbeats(loop, windows, reader.auditors(), copy, found, position);
-      reader.heartbeats(position, anchor, this::isAwaited, outrunning::standIn, this::take);
+      long behind = windows.last().ordinal() - found;
+      reader.heartbeats(position, anchor, behind, this::isAwaited, outrunning::standIn, this::take);
     }
   }
 

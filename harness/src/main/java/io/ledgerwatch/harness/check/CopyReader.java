@@ -45,6 +45,9 @@ public final class CopyReader {
   private static final Duration TOKEN_LIMIT = Duration.ofMillis(750);
   private static final long LEAST_SPAN = 1024;
 
+  /** Some seconds of load. A copy shows no progress until it has served all that was asked for. */
+  private static final int HEARTBEATS_IN_A_PART = 32;
+
   private final ClosableLoop scope;
   private final Auditors auditors;
   private final FactKeeper keeper;
@@ -137,29 +140,33 @@ public final class CopyReader {
   /** Waits until the copy shows some heartbeat above a position, and gives the position of each. */
   public void heartbeats(
       long after, Predicate<Heartbeat> wanted, Consumer<Map<Heartbeat, Long>> done) {
-    heartbeats(after, null, wanted, newest -> Map.of(), done);
+    heartbeats(after, null, 1, wanted, newest -> Map.of(), done);
   }
 
   /**
    * The same; {@code standIn} may end the wait when the copy shows none up to its newest position.
    *
    * @param anchor the heartbeat that was found at {@code after}, if one was
+   * @param behind about how many heartbeats have followed that one
    */
   void heartbeats(
       long after,
       @Nullable Heartbeat anchor,
+      long behind,
       Predicate<Heartbeat> wanted,
       LongFunction<Map<Heartbeat, Long>> standIn,
       Consumer<Map<Heartbeat, Long>> done) {
-    Runnable again = () -> heartbeats(after, anchor, wanted, standIn, done);
+    Runnable again = () -> heartbeats(after, anchor, behind, wanted, standIn, done);
     ask(
         scope,
         auditors
             .newest(copy)
             .thenCompose(
-                newest ->
-                    firstShown(after, newest, anchor, wanted)
-                        .thenApply(all -> Map.entry(newest, all))),
+                newest -> {
+                  limitSpan(newest - after, behind / HEARTBEATS_IN_A_PART);
+                  return firstShown(after, newest, anchor, wanted)
+                      .thenApply(all -> Map.entry(newest, all));
+                }),
         answer -> {
           Map<Heartbeat, Long> shown =
               answer.getValue().isEmpty() ? standIn.apply(answer.getKey()) : answer.getValue();
@@ -189,6 +196,12 @@ public final class CopyReader {
                 shown.isEmpty() && through < newest
                     ? firstShown(after, newest, anchor, wanted)
                     : completedFuture(shown));
+  }
+
+  private void limitSpan(long backlog, long parts) {
+    if (parts > 1) {
+      span = Math.min(span, Math.max(LEAST_SPAN, backlog / parts));
+    }
   }
 
   private void adaptSpan(long asked, @Nullable Throwable failure) {

@@ -17,12 +17,14 @@ import io.ledgerwatch.audit.capture.Piece;
 import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class BacklogTest {
@@ -50,6 +52,30 @@ class BacklogTest {
     world.run(Duration.ofSeconds(5));
 
     assertThat(asked.get(asked.size() - 1).through()).isLessThan(NEWEST);
+  }
+
+  @Test
+  void aLongBacklogIsAskedForInPartsFromTheStart() {
+    Layout layout = mock(Layout.class);
+    Auditors auditors = mock(Auditors.class);
+    when(layout.historyHolders("a")).thenReturn(List.of("a"));
+    when(auditors.layout()).thenReturn(layout);
+    when(auditors.newest("a")).thenReturn(completedFuture(NEWEST));
+    List<Long> asked = new ArrayList<>();
+    when(auditors.read(any()))
+        .thenAnswer(
+            call -> {
+              asked.add(call.<Piece>getArgument(0).through());
+              return new CompletableFuture<>();
+            });
+    SimNode node = new World(1).start("auditor-1");
+
+    for (long behind : List.of(63L, 64L, 320L, 1_000_000L)) {
+      new CopyReader(node, auditors, mock(FactKeeper.class), "a", 1)
+          .heartbeats(200_000, null, behind, any -> true, newest -> Map.of(), shown -> {});
+    }
+
+    assertThat(asked).containsExactly(NEWEST, 600_000L, 280_000L, 201_024L);
   }
 
   @Test
