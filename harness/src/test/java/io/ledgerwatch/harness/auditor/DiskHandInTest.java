@@ -15,6 +15,7 @@ import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Witnesses;
+import io.ledgerwatch.harness.log.Settlements;
 import io.ledgerwatch.harness.log.Testimony;
 import io.ledgerwatch.harness.log.writer.Courier;
 import io.ledgerwatch.harness.reads.BalanceChange;
@@ -99,6 +100,16 @@ class DiskHandInTest {
 
     logTakesThem();
     assertThat(told.testified()).containsExactly(WORKER);
+  }
+
+  @Test
+  void theLogIsNotHandedItsOwnClosures() {
+    Settlements closed = Settlements.of(knows(9, 1, 0).told());
+    disks.put(LOG, List.of(knows(2, 3, 0), new Testimony(9, List.of(), 0, closed)));
+
+    speakFor(CLOSING, LOG);
+
+    assertThat(pending()).containsExactly(knows(2, 3, 0));
   }
 
   @Test

@@ -33,7 +33,8 @@ class ProofTest {
   private static final long OLDEST = Streams.id(0, 1);
   private static final long NOT_RETIRED = Streams.id(0, 2);
   private static final long LATEST = Streams.id(0, WIPES);
-  private static final Saved PASSED = passed(afterWipes(WIPES));
+
+  private final Saved passed = passed(afterWipes(WIPES));
 
   /** Odd transfers have committed, and those before the hundredth had replies. */
   private static Transfer settled(long stream, long sequence) {
@@ -107,28 +108,28 @@ class ProofTest {
   @Test
   void theLikeliestRepliesNeedNoOtherDisk() {
     for (long stream : List.of(NOT_RETIRED, LATEST)) {
-      assertThat(reasons(heard(PASSED, toldOfACommit(stream, 101)))).isEmpty();
-      assertThat(reasons(heard(PASSED, toldOfACommit(stream, 102))))
+      assertThat(reasons(heard(passed, toldOfACommit(stream, 101)))).isEmpty();
+      assertThat(reasons(heard(passed, toldOfACommit(stream, 102))))
           .containsExactly(ReasonCode.VIOLATION);
     }
   }
 
   @Test
   void aReplyThatTheLogHasOnRecordNeedsNoOtherDisk() {
-    assertThat(reasons(heard(PASSED, toldOfACommit(OLDEST, 99)))).isEmpty();
+    assertThat(reasons(heard(passed, toldOfACommit(OLDEST, 99)))).isEmpty();
   }
 
   @Test
   void anyOtherReplyIsHeldAgainstTheClosureOnALogNodesDisk() {
-    assertThat(reasons(heard(PASSED, toldOfACommit(OLDEST, 101), closure(OLDEST)))).isEmpty();
-    assertThat(reasons(heard(PASSED, toldOfACommit(OLDEST, 102), closure(OLDEST))))
+    assertThat(reasons(heard(passed, toldOfACommit(OLDEST, 101), closure(OLDEST)))).isEmpty();
+    assertThat(reasons(heard(passed, toldOfACommit(OLDEST, 102), closure(OLDEST))))
         .containsExactly(ReasonCode.VIOLATION);
   }
 
   @Test
   void withoutThatDiskItBarsAPassUntilBothAreCollected() {
     Testimony sound = toldOfACommit(OLDEST, 101);
-    Saved onItsHost = heard(PASSED, sound, closure(LATEST));
+    Saved onItsHost = heard(passed, sound, closure(LATEST));
 
     assertThat(reasons(onItsHost)).containsExactly(ReasonCode.UNKNOWN_OUTCOMES);
     assertThat(reasons(heard(onItsHost, closure(OLDEST))))

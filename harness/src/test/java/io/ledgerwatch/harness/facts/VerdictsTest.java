@@ -183,6 +183,16 @@ class VerdictsTest {
     assertThat(outlived).rejects(settled(new TransferId(Streams.id(0, 2), 7)));
   }
 
+  @Test
+  void onlyTheReplyThatAWorkerHeldIsMissed() {
+    TransferId held = new TransferId(STREAM, 7);
+    Witnesses one = Witnesses.told(List.of(held), List.of()).part(Witnesses.NONE);
+
+    assertThat(one.mayHaveOutlived())
+        .accepts(settled(held))
+        .rejects(settled(new TransferId(STREAM, 8)), settled(new TransferId(STREAM + 1, 7)));
+  }
+
   private static Unheard settled(TransferId id) {
     Transfer transfer = new Transfer(id.stream(), id.sequence(), 0, 1, 1, Outcome.ABORTED, 0, true);
     return Unheard.of(Closure.of(id.stream(), 1000, List.of(transfer)));
