@@ -19,7 +19,7 @@ public final class Cells {
   private static final int LEAST_TEAM = 8;
 
   /** One for each copy. Such a crew borrows nobody, or the next one's first would work for two. */
-  private static final int WHOLE_CREW = 4;
+  public static final int WHOLE_CREW = 4;
 
   private static final long HEAVY_RATE = 100_000;
 

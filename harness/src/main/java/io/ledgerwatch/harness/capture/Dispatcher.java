@@ -66,6 +66,7 @@ final class Dispatcher {
 
   private final Owners owners;
   private final Retries retries;
+  private final Substitutes substitutes;
   private final Set<Job> running = new LinkedHashSet<>();
   private final Map<String, Long> usualNanos = new HashMap<>();
   private List<String> readers = List.of();
@@ -78,6 +79,7 @@ final class Dispatcher {
     this.loop = loop;
     this.network = network;
     this.cells = cells;
+    substitutes = new Substitutes(cells);
   }
 
   List<String> readers() {
@@ -90,7 +92,10 @@ final class Dispatcher {
 
   /** Says who should read and who is up, and hands out again what is slow or orphaned. */
   void review(List<String> nowReading, Set<String> nowUp) {
-    reading = readers.equals(nowReading) ? reading : Set.copyOf(nowReading);
+    if (!readers.equals(nowReading)) {
+      reading = Set.copyOf(nowReading);
+      substitutes.review(reading);
+    }
     readers = nowReading;
     up = nowUp;
     long now = loop.nanoTime();
@@ -172,7 +177,10 @@ final class Dispatcher {
     }
     Stream<String> ofCell =
         cells.areMany() && !job.call.spread
-            ? cells.helpers(job.call.cell, job.call.turn).filter(reading::contains)
+            ? cells
+                .helpers(job.call.cell, job.call.turn)
+                .map(substitutes::of)
+                .filter(reading::contains)
             : Stream.empty();
     long first = (long) job.call.turn + job.call.spin;
     Stream<String> any =

@@ -48,6 +48,7 @@ public final class FactFiles implements FactKeeper.Shelf {
           .add(AreaReading.class, "withdrawnMillis", 0L)
           .add(AreaReading.class, "filled", null)
           .add(AreaReading.class, "backlogs", 0L)
+          .add(AreaReading.class, "positions", null)
           .add(AreaReading.Stretch.class, "gap", 0L)
           .add(Chain.Term.class, "afterAnotherRun", false)
           .add(Chain.Term.class, "holder", null)

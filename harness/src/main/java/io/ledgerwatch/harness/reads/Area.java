@@ -27,7 +27,7 @@ record Area(
   private static final int MOST_SHARDS_READ_WHOLE = 4;
 
   /** With a third of the nodes away, all of so many are away for one area in 6,561. */
-  private static final int READERS_IN_A_FLEET = 8;
+  static final int READERS_IN_A_FLEET = 8;
 
   /** A fleet's candidates have other work, so a few read an area only once all others are gone. */
   private static final int CANDIDATES_PATIENCE = 50;

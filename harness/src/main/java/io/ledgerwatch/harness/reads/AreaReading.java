@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param filled where the copy was when it last showed the bank; null if that is not known
  * @param backlogs grows by one when a reader begins to read a {@link Backlog} back, and again when
  *     it has finished. It is {@link #ABANDONED} if that can never happen
+ * @param positions whose commits have been read back; null unless the copy has a past of its own
  */
 @JsonInclude(JsonInclude.Include.NON_DEFAULT)
 public record AreaReading(
@@ -45,7 +46,8 @@ public record AreaReading(
     long keptUpMillis,
     long withdrawnMillis,
     Refills.@Nullable Place filled,
-    long backlogs) {
+    long backlogs,
+    @Nullable ReadPositions positions) {
   static final long ABANDONED = Long.MAX_VALUE;
 
   private static final int MAX_STRETCHES = 6;
@@ -76,6 +78,42 @@ public record AreaReading(
     stretches = Objects.requireNonNullElse(stretches, List.of());
   }
 
+  /** One that tells of no positions. */
+  public AreaReading(
+      String copy,
+      List<Stretch> stretches,
+      long closedMillis,
+      long askedAt,
+      long sweeps,
+      long checked,
+      long notJudged,
+      long changes,
+      long lateSteps,
+      long loadedMillis,
+      long missedSteps,
+      long keptUpMillis,
+      long withdrawnMillis,
+      Refills.@Nullable Place filled,
+      long backlogs) {
+    this(
+        copy,
+        stretches,
+        closedMillis,
+        askedAt,
+        sweeps,
+        checked,
+        notJudged,
+        changes,
+        lateSteps,
+        loadedMillis,
+        missedSteps,
+        keptUpMillis,
+        withdrawnMillis,
+        filled,
+        backlogs,
+        null);
+  }
+
   static AreaReading none(String copy) {
     return unreadFor(copy, 0);
   }
@@ -86,6 +124,10 @@ public record AreaReading(
 
   static AreaReading filledAt(String copy, Refills.@Nullable Place place) {
     return new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, place, 0);
+  }
+
+  static AreaReading readAt(String copy, ReadPositions positions) {
+    return new AreaReading(copy, List.of(), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, 0, positions);
   }
 
   AreaReading merge(AreaReading other) {
@@ -127,7 +169,8 @@ public record AreaReading(
         Math.max(keptUpMillis, other.keptUpMillis),
         Math.max(withdrawnMillis, other.withdrawnMillis),
         Refills.Place.later(filled, other.filled),
-        Math.max(backlogs, other.backlogs));
+        Math.max(backlogs, other.backlogs),
+        ReadPositions.merge(positions, other.positions));
   }
 
   /** The time under load whose commits were read back in time, as far as is known now. */

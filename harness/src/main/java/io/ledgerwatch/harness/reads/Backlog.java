@@ -9,7 +9,15 @@ package io.ledgerwatch.harness.reads;
 final class Backlog {
   private static final long NONE = Long.MAX_VALUE;
 
+  /** A list that proves too long has cost as much as one that is used. */
+  private static final int FIRST_PARTS = 16;
+
   private long width = NONE;
+
+  /** Has the first list of a backlog take only a small part of it. */
+  void begin(long after, long through) {
+    width = width == NONE ? Math.max(1, (through - after) / FIRST_PARTS) : width;
+  }
 
   /** Where the next list should end. */
   long end(long after, long newest) {

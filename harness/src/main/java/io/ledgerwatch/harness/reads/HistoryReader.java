@@ -84,6 +84,7 @@ final class HistoryReader implements Reader {
   private long steps;
   private boolean stepping;
   private boolean overdue;
+  private boolean stopped;
 
   /** Whether a call has failed since the last step. */
   private boolean failed;
@@ -93,7 +94,9 @@ final class HistoryReader implements Reader {
   /** Reads the copy as one with no history, for as long as its list is late. */
   private @Nullable Reader standIn;
 
-  /** Goes on from a position, or from the newest if that is 0. */
+  /**
+   * Goes on from a position, or from the newest if that is 0, at the rate that was last measured.
+   */
   HistoryReader(
       RunSpec spec,
       Area area,
@@ -102,7 +105,8 @@ final class HistoryReader implements Reader {
       Suspects suspects,
       Sweeps sweeps,
       Readers.Listener listener,
-      long position) {
+      long position,
+      long rate) {
     this.area = area;
     this.copy = copy;
     this.loop = loop;
@@ -110,11 +114,12 @@ final class HistoryReader implements Reader {
     this.position = position;
 
     slices = new Slices(spec.bank().keys(), Roster.of(spec).isLarge(), loop::nanoTime);
+    slices.presume(rate);
     hasTheBankAt = at -> at >= listener.verifiedPosition(copy.copy());
     lists = new Lists(copy, loop, suspects);
     tallies = new ListTallies(spec, area, copy, loop, listener::listed, position);
     readBacks = new ReadBacks(sweeps);
-    side = new SideReads(copy, loop, suspects, this::rangesOfALook);
+    side = new SideReads(copy, loop, suspects, sweeps, this::rangesOfALook);
     owedList = new OwedList(loop::nanoTime);
     plainReader = () -> new PlainReader(spec.bank(), area, copy, loop, suspects, sweeps, listener);
     receipts = new ShownReceipts(listener::takenBack);
@@ -134,6 +139,16 @@ final class HistoryReader implements Reader {
   @Override
   public long position() {
     return tallies.handOver(lastSteps.isEmpty() ? position : lastSteps.element().after());
+  }
+
+  @Override
+  public long rate() {
+    return slices.rate();
+  }
+
+  @Override
+  public void stop() {
+    stopped = true;
   }
 
   @Override
@@ -200,7 +215,7 @@ final class HistoryReader implements Reader {
 
   /** Lists no commit while there is no room to read it back. */
   private void step() {
-    if (!partitions.stream().allMatch(PartitionReader::hasRoom)) {
+    if (stopped || !partitions.stream().allMatch(PartitionReader::hasRoom)) {
       return;
     }
     stepping = true;
@@ -210,6 +225,9 @@ final class HistoryReader implements Reader {
         copy.newest(),
         (newest, failure) -> {
           stepping = failure == null;
+          if (stopped) {
+            return;
+          }
           if (stepping) {
             callNanos = loop.nanoTime() - askedAt;
             side.called(callNanos);
@@ -223,12 +241,15 @@ final class HistoryReader implements Reader {
   private void stepTo(long newest, long askedAt) {
     long lag = loop.nanoTime() - steppedAt;
     boolean late = lag > MAX_LAG_NANOS;
+    if (newest < (position == 0 ? sweeps.positions().end() : position)) {
+      side.forget();
+      sweeps.learn(sweeps.positions().setBackTo(newest));
+    }
     if (position == 0) {
       passOverTo(newest);
     } else if (newest < position) {
-      side.forget();
       skipTo(newest);
-    } else if (late && anotherAt > position) {
+    } else if (loop.nanoTime() - caughtUpAt > MAX_LAG_NANOS && anotherAt > position) {
       skipTo(Math.min(anotherAt, newest));
     } else if (late
         && (listFailed || slices.changesIn(lag) > slices.mostChanges())
@@ -261,7 +282,7 @@ final class HistoryReader implements Reader {
               && longest(listed) >= most
               && sweeps.mayHaveEnded(load)
               && backlog.narrow(after, through)) {
-            sweeps.owesABacklog(true);
+            sweeps.oweABacklog(after);
             step();
           } else if (failure == null) {
             backlog.listed((double) longest(listed) / most, through == newest);
@@ -351,7 +372,7 @@ final class HistoryReader implements Reader {
       passOverABacklog(after, through);
     }
     Consumer<Boolean> readBack =
-        readBacks.add(caughtUpAt, after < through, toTheNewest, partitions.size());
+        readBacks.add(caughtUpAt, after, through, toTheNewest, partitions.size());
     for (int i = 0; i < partitions.size(); i++) {
       PartitionReader partition = partitions.get(i);
       KeyRange range = area.partitions().get(i);
@@ -372,7 +393,6 @@ final class HistoryReader implements Reader {
 
   /** The heartbeats in a backlog tell for how long the load ran to make it. */
   private void passOverABacklog(long after, long through) {
-    side.owe(after, through);
     sweeps.late();
     sweeps.skipped();
     LongConsumer lasted = sweeps.passedOverABacklog();
@@ -384,14 +404,15 @@ final class HistoryReader implements Reader {
 
   /** Skips commits that no reader is known to have read, so the load owes their time again. */
   private void passOverTo(long newest) {
-    side.owe(position, newest);
     sweeps.withdraw();
-    sweeps.skipped();
+    sweeps.postponed();
     readBacks.passOver();
     skipTo(newest);
   }
 
+  /** Any commits that this leaves unread are a gap for the {@link SideReads}. */
   private void skipTo(long newest) {
+    sweeps.learn(sweeps.positions().and(newest, newest));
     position = newest;
     steppedAt = loop.nanoTime();
     lastSteps.clear();

@@ -7,10 +7,12 @@ import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.capture.Tallier;
 import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.reads.FirstLists.Listing;
 import io.ledgerwatch.wire.Loop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -42,6 +44,12 @@ final class ListTallies {
 
   /** A fleet's leader hears from hundreds of readers, so each tells of so many windows at once. */
   private static final int WINDOWS_TOLD_IN_A_FLEET = 8;
+
+  /** To list so many changes again costs a node about as much as one call does. */
+  private static final int CHANGES_FOR_A_CALL = 128;
+
+  /** A shard that is away must not hold up the second list on the others. */
+  private static final Duration TOKEN_LIMIT = Duration.ofMillis(500);
 
   /** Over ten seconds of the full load. Workers stop sooner if no heartbeat commits. */
   private static final int MOST_HELD_CHANGES = 1 << 21;
@@ -76,7 +84,6 @@ final class ListTallies {
   private final Loop loop;
   private final Consumer<List<Listing>> sink;
 
-  /** Tokens come from all shards of a copy, so a fleet's many readers do not ask for them. */
   private final boolean oneOfAFleet;
 
   /** The steps since the start, with no gap among them. */
@@ -135,7 +142,7 @@ final class ListTallies {
 
   /** Takes a step, as {@link Listed} describes it. It always has all rows that are no accounts. */
   void take(List<Changes> pages, long after, long through, boolean allAccounts, boolean unbroken) {
-    if (held.stream().mapToLong(step -> CopyCalls.count(step.pages)).sum() > MOST_HELD_CHANGES) {
+    if (heldChanges() > MOST_HELD_CHANGES) {
       skip();
     }
     boolean marked = area.wholeCopy() && !marks(pages).isEmpty();
@@ -171,14 +178,8 @@ final class ListTallies {
                 held.getFirst().after,
                 held.getLast().through,
                 Integer.MAX_VALUE);
-    CompletableFuture<CopyState> tokens =
-        heartbeats.thenCompose(
-            found ->
-                oneOfAFleet
-                    ? CompletableFuture.completedFuture(CopyState.UNKNOWN)
-                    : copy.state().exceptionally(failure -> CopyState.UNKNOWN));
     loop.when(
-        tokens,
+        heartbeats.thenComposeAsync(this::stateAfter, loop),
         (now, failure) -> {
           busy = false;
           if (failure == null && skips == skipsBefore) {
@@ -188,6 +189,33 @@ final class ListTallies {
             skip();
           }
         });
+  }
+
+  /**
+   * Tokens come from all shards of a copy. So each of a fleet's many readers asks for them only
+   * where a stretch ends, and only if the second list that they save would cost more.
+   */
+  private CompletableFuture<CopyState> stateAfter(List<Changes> heartbeats) {
+    if (!oneOfAFleet) {
+      return askForTokens();
+    }
+    if (heartbeats.isEmpty()) {
+      return CompletableFuture.completedFuture(state);
+    }
+    return heldChanges() < (long) CHANGES_FOR_A_CALL * copy.store().partitions().size()
+        ? CompletableFuture.completedFuture(CopyState.UNKNOWN)
+        : askForTokens()
+            .applyToEither(
+                Futures.after(loop, TOKEN_LIMIT).thenApply(late -> CopyState.UNKNOWN),
+                first -> first);
+  }
+
+  private CompletableFuture<CopyState> askForTokens() {
+    return copy.state().exceptionally(failure -> CopyState.UNKNOWN);
+  }
+
+  private long heldChanges() {
+    return held.stream().mapToLong(step -> CopyCalls.count(step.pages)).sum();
   }
 
   private void endAt(Mark end) {

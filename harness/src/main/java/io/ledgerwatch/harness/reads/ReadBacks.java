@@ -11,19 +11,24 @@ import java.util.function.Consumer;
 final class ReadBacks {
   private static final class Step {
     final long askedAt;
-    final boolean hasCommits;
+    final long after;
+    final long through;
     final boolean toTheNewest;
     int unanswered;
 
     /** As counted when the step was listed. It cannot end a backlog that was met later. */
     long backlogs;
 
+    /** As known when it was listed, since the copy may go back before it is read. */
+    ReadPositions before = ReadPositions.NONE;
+
     boolean whole = true;
 
-    Step(long askedAt, boolean hasCommits, boolean toTheNewest, int partitions) {
+    Step(long askedAt, long after, long through, boolean toTheNewest, int partitions) {
       this.toTheNewest = toTheNewest;
       this.askedAt = askedAt;
-      this.hasCommits = hasCommits;
+      this.after = after;
+      this.through = through;
       unanswered = partitions;
     }
   }
@@ -45,9 +50,11 @@ final class ReadBacks {
    *     earlier one ended if this one is part of a backlog
    * @param toTheNewest false for a part of a backlog but the last
    */
-  Consumer<Boolean> add(long askedAt, boolean hasCommits, boolean toTheNewest, int partitions) {
-    Step step = new Step(askedAt, hasCommits, toTheNewest, partitions);
+  Consumer<Boolean> add(
+      long askedAt, long after, long through, boolean toTheNewest, int partitions) {
+    Step step = new Step(askedAt, after, through, toTheNewest, partitions);
     step.backlogs = sweeps.known().backlogs();
+    step.before = sweeps.positions();
     steps.add(step);
     return given -> {
       step.unanswered--;
@@ -59,20 +66,24 @@ final class ReadBacks {
   }
 
   /**
-   * Notes that some commits will never be read back, so the copy is unread until later ones are.
+   * Notes that some commits are not read back in time, so the copy is unread until later ones are.
    */
   void passOver() {
     passedOver = true;
   }
 
   private void count(Step step) {
+    sweeps.learn(
+        step.before
+            .and(step.after, step.after)
+            .and(step.whole ? step.after : step.through, step.through));
     if (!step.whole) {
       passOver();
       sweeps.withdraw();
       if (step.backlogs == sweeps.known().backlogs()) {
-        sweeps.skipped();
+        sweeps.postponed();
       }
-    } else if (step.hasCommits) {
+    } else if (step.after < step.through) {
       passedOver = false;
       sweeps.confirm(step.askedAt);
     }
@@ -80,7 +91,7 @@ final class ReadBacks {
       sweeps.covered(step.askedAt);
     }
     if (step.toTheNewest && step.backlogs == sweeps.known().backlogs()) {
-      sweeps.owesABacklog(false);
+      sweeps.caughtUp();
     }
   }
 }

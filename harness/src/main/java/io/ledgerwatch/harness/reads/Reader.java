@@ -8,6 +8,14 @@ interface Reader {
   /** The position from which a successor should list the area's changes; 0 if there is none. */
   long position();
 
+  /** The changes a second in the area; 0 if that is not known. */
+  default long rate() {
+    return 0;
+  }
+
+  /** Takes no further step. Answers that are on their way are still judged. */
+  default void stop() {}
+
   /** Takes the position that another node's reader of the same area has reached. */
   default void anotherIsAt(long position) {}
 

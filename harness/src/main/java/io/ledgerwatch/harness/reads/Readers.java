@@ -9,6 +9,7 @@ import io.ledgerwatch.audit.copy.Copies;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Loop;
 import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Network;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -37,10 +39,14 @@ public final class Readers {
   /** Two reads fit into a fault of 100 ms, with time to spare for the calls before each. */
   private static final Duration TICK = Duration.ofMillis(40);
 
+  private static final int BEATS_BETWEEN_PROBES = 5;
+
   private static final Method BEATS = new Method("reads.beat");
 
-  /** The number of an area that the caller reads, or tries to. */
+  /** The number of an area that the caller reads, or tries to, and the positions that are read. */
   private static final Method SIGN = new Method("reads.sign");
+
+  private static final Method NEWS = new Method("reads.news");
 
   /** Is called on the readers' loop. */
   public interface Listener {
@@ -81,6 +87,9 @@ public final class Readers {
    */
   record Word(List<Turn.Beat> beats, Suspicions open) {}
 
+  /** What the caller knows of an area, for a reader that has been away. */
+  record News(int area, AreaReading reading) {}
+
   private final RunSpec spec;
   private final List<Area> areas;
   private final boolean fleet;
@@ -97,7 +106,9 @@ public final class Readers {
   /** By the number of their area, those that this node may read. */
   private final Map<Integer, Turn> turns = new TreeMap<>();
 
+  private final Contact contact;
   private long tickedAt;
+  private int quietBeats;
   private volatile Reading reading = Reading.NONE;
 
   /**
@@ -134,19 +145,16 @@ public final class Readers {
     this.listener = listener;
     tickedAt = loop.nanoTime();
 
-    network.serve(
-        BEATS,
-        (caller, body) -> {
-          Word word = body.json(Word.class);
-          loop.execute(() -> hear(caller, word));
-          return CompletableFuture.completedFuture(new Out());
-        });
-    network.serve(
+    contact = new Contact(loop::nanoTime);
+    serve(BEATS, (caller, body) -> hear(caller, body.json(Word.class)));
+    serve(
         SIGN,
+        (caller, body) -> turn((int) body.unsigned()).attended(body.json(ReadPositions.class)));
+    serve(
+        NEWS,
         (caller, body) -> {
-          int area = (int) body.unsigned();
-          loop.execute(() -> Objects.requireNonNull(turns().get(area)).attended());
-          return CompletableFuture.completedFuture(new Out());
+          News news = body.json(News.class);
+          turn(news.area).sweeps().learn(news.reading);
         });
     if (areas.stream().anyMatch(this::mayRead)) {
       loop.every(TICK, this::tick);
@@ -167,11 +175,42 @@ public final class Readers {
     return reading;
   }
 
+  private void serve(Method method, BiConsumer<String, In> take) {
+    network.serve(
+        method,
+        (caller, body) -> {
+          loop.execute(
+              () -> {
+                contact.heard();
+                take.accept(caller, body);
+              });
+          return CompletableFuture.completedFuture(new Out());
+        });
+  }
+
+  private void tell(String node, Method method, Out body) {
+    noteContact(network.call(node, method, body, BEAT));
+  }
+
+  private void noteContact(CompletableFuture<?> call) {
+    loop.when(
+        call,
+        (reply, failure) -> {
+          if (failure == null) {
+            contact.heard();
+          }
+        });
+  }
+
+  private Turn turn(int area) {
+    return Objects.requireNonNull(turns().get(area));
+  }
+
   private void hear(String node, Word word) {
     if (!word.open.open().isEmpty()) {
       listener.suspected(word.open);
     }
-    word.beats.forEach(beat -> Objects.requireNonNull(turns().get(beat.area())).heard(node, beat));
+    word.beats.forEach(beat -> turn(beat.area()).heard(node, beat));
   }
 
   private void tick() {
@@ -180,8 +219,13 @@ public final class Readers {
       turns.values().forEach(Turn::wokeUp);
     }
     tickedAt = now;
-    if (due.get().isPresent()) {
+    if (due.get().isEmpty()) {
+      contact.heard();
+    } else if (fleet && contact.takeLost()) {
+      turns().values().forEach(Turn::standBack);
+    } else {
       turns().values().forEach(Turn::tick);
+      sendBeats(Turn::claims);
     }
   }
 
@@ -199,7 +243,17 @@ public final class Readers {
         Sweeps sweeps = new Sweeps(area, book.origin(), clock, loop::nanoTime, underLoad);
         turns.put(
             number,
-            new Turn(spec, area, network.self(), loop, store, feed, sweeps, book, listener));
+            new Turn(
+                spec,
+                area,
+                network.self(),
+                loop,
+                store,
+                feed,
+                turns.values(),
+                sweeps,
+                book,
+                listener));
       }
     }
     return turns;
@@ -213,7 +267,6 @@ public final class Readers {
 
     List<AreaReading> own = new ArrayList<>();
     areas.forEach(area -> own.add(AreaReading.none(area.copy())));
-    Map<String, List<Turn.Beat>> beats = new TreeMap<>();
     turns()
         .forEach(
             (number, turn) -> {
@@ -225,26 +278,47 @@ public final class Readers {
               if (!fleet || turn.sweeps().wasAskedHere()) {
                 own.set(number, turn.sweeps().known());
               }
-              turn.beat(
-                  number,
-                  (node, beat) -> beats.computeIfAbsent(node, none -> new ArrayList<>()).add(beat));
-              for (String node : turn.toBeSignalled()) {
-                loop.when(
-                    network.call(node, SIGN, new Out().unsigned(number), BEAT),
-                    (reply, lost) -> {});
-              }
+              turn.count();
+              signal(number, turn);
             });
     reading = known.merge(new Reading(own, 0, 0));
     if (turns.values().stream().anyMatch(Turn::needsLoadToWait)) {
       listener.behind();
     }
 
+    sendBeats(turn -> true);
+    if (fleet && contact.isQuiet() && quietBeats++ % BEATS_BETWEEN_PROBES == 0) {
+      int next = Math.floorMod(quietBeats / BEATS_BETWEEN_PROBES, turns.size());
+      noteContact(List.copyOf(turns.values()).get(next).askTheCopy());
+    }
+  }
+
+  private void signal(int number, Turn turn) {
+    for (String node : turn.toBeSignalled()) {
+      tell(node, SIGN, new Out().unsigned(number).json(turn.sweeps().positions()));
+    }
+    turn.takeUninformed()
+        .ifPresent(
+            node -> tell(node, NEWS, new Out().json(new News(number, turn.sweeps().known()))));
+  }
+
+  private void sendBeats(Predicate<Turn> due) {
+    Map<String, List<Turn.Beat>> beats = new TreeMap<>();
+    turns.forEach(
+        (number, turn) -> {
+          if (due.test(turn)) {
+            turn.beat(
+                number,
+                (node, beat) -> beats.computeIfAbsent(node, none -> new ArrayList<>()).add(beat));
+          }
+        });
     Map<List<Turn.Beat>, Out> bodies = new HashMap<>();
     beats.forEach(
-        (node, its) -> {
-          Out body =
-              bodies.computeIfAbsent(its, same -> new Out().json(new Word(same, book.ownOpen())));
-          loop.when(network.call(node, BEATS, body, BEAT), (reply, lost) -> {});
-        });
+        (node, its) ->
+            tell(
+                node,
+                BEATS,
+                bodies.computeIfAbsent(
+                    its, same -> new Out().json(new Word(same, book.ownOpen())))));
   }
 }

@@ -4,8 +4,6 @@ import io.ledgerwatch.api.Changes;
 import io.ledgerwatch.api.KeyRange;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +15,7 @@ import java.util.function.Supplier;
  *
  * <p>A step waits for the one before it, so behind a slow link a commit is read back only after
  * four calls in a row. Here the calls overlap, and it takes two. A backlog would keep the steps
- * from new commits, so it is read back here, a part at a time.
+ * from new commits, so each gap in the {@link ReadPositions} is read back here, a part at a time.
  */
 final class SideReads {
   /** Four calls that take this long leave little of a brief fault. */
@@ -32,13 +30,11 @@ final class SideReads {
   private static final int MOST_CHANGES = 1 << 17;
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(250);
 
-  private record Stretch(long after, long through) {}
-
   private final CopyCalls copy;
   private final Loop loop;
   private final Suspects suspects;
+  private final Sweeps sweeps;
   private final Supplier<List<KeyRange>> rangesOfALook;
-  private final Deque<Stretch> backlogs = new ArrayDeque<>();
   private final Backlog width = new Backlog();
   private int slowCalls;
   private int looks;
@@ -46,11 +42,18 @@ final class SideReads {
   private long lookedThrough;
   private boolean catchingUp;
   private long failedAt;
+  private long tickedAt;
 
-  SideReads(CopyCalls copy, Loop loop, Suspects suspects, Supplier<List<KeyRange>> rangesOfALook) {
+  SideReads(
+      CopyCalls copy,
+      Loop loop,
+      Suspects suspects,
+      Sweeps sweeps,
+      Supplier<List<KeyRange>> rangesOfALook) {
     this.copy = copy;
     this.loop = loop;
     this.suspects = suspects;
+    this.sweeps = sweeps;
     this.rangesOfALook = rangesOfALook;
     lookedAt = loop.nanoTime();
     failedAt = lookedAt - BETWEEN_TRIES.toNanos();
@@ -61,16 +64,8 @@ final class SideReads {
     slowCalls = nanos >= FAR_NANOS ? slowCalls + 1 : 0;
   }
 
-  /** Takes commits that the steps have passed over. */
-  void owe(long after, long through) {
-    if (after > 0 && after < through) {
-      backlogs.add(new Stretch(after, through));
-    }
-  }
-
   /** The copy has gone back, so its positions may now stand for other commits. */
   void forget() {
-    backlogs.clear();
     lookedThrough = 0;
   }
 
@@ -81,8 +76,27 @@ final class SideReads {
       lookedAt = now;
       look(position);
     }
-    if (now - failedAt >= BETWEEN_TRIES.toNanos()) {
-      catchUp();
+    tickedAt = now;
+    catchUp(position);
+  }
+
+  /** Reads all new commits back, for as long as it is called, while no reader takes steps. */
+  void standIn() {
+    tickedAt = loop.nanoTime();
+    ReadPositions before = sweeps.positions();
+    if (before.oldestGap().isPresent()) {
+      catchUp(before.end());
+    } else if (looks == 0) {
+      looks++;
+      loop.when(
+          copy.newest(),
+          (newest, failure) -> {
+            looks--;
+            if (failure == null) {
+              sweeps.learn(before.and(newest, newest));
+              catchUp(newest);
+            }
+          });
     }
   }
 
@@ -100,27 +114,36 @@ final class SideReads {
         (changes, failure) -> looks--);
   }
 
-  private void catchUp() {
-    Stretch all = backlogs.peek();
-    if (all == null || catchingUp) {
+  /** A gap beyond this node's own position is one that its steps will come to. */
+  private void catchUp(long position) {
+    long now = loop.nanoTime();
+    ReadPositions before = sweeps.positions();
+    ReadPositions.Span gap = before.oldestGap().orElse(null);
+    if (gap == null
+        || gap.through() > position
+        || catchingUp
+        || now - failedAt < BETWEEN_TRIES.toNanos()
+        || now - tickedAt > LOOK_NANOS) {
       return;
     }
     catchingUp = true;
-    long through = width.end(all.after, all.through);
+    width.begin(gap.after(), gap.through());
+    long through = width.end(gap.after(), gap.through());
     loop.when(
-        readBack(copy.partitions(), all.after, through),
+        readBack(copy.partitions(), gap.after(), through),
         (changes, failure) -> {
           catchingUp = false;
+          boolean read = failure == null && changes < MOST_CHANGES;
           if (failure != null && !CopyCalls.isCollected(failure)) {
             failedAt = loop.nanoTime();
-          } else if (failure != null
-              || changes < MOST_CHANGES
-              || !width.narrow(all.after, through)) {
-            width.listed(failure == null ? (double) changes / MOST_CHANGES : 0, false);
-            if (backlogs.remove(all) && through < all.through) {
-              backlogs.addFirst(new Stretch(through, all.through));
+          } else if (read || failure != null || !width.narrow(gap.after(), through)) {
+            if (!read && through > sweeps.positions().dueAfter()) {
+              sweeps.skipped();
             }
+            width.listed(read ? (double) changes / MOST_CHANGES : 0, through == gap.through());
+            sweeps.learn(before.and(gap.after(), through));
           }
+          catchUp(position);
         });
   }
 

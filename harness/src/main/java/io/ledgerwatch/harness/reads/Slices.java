@@ -87,6 +87,16 @@ public final class Slices {
     return slowSteps >= SLOW_STEPS && nanoTime.getAsLong() - keptUpAt > MEASURED_NANOS;
   }
 
+  /** The changes a second in this area, as last measured. */
+  long rate() {
+    return rate;
+  }
+
+  /** Takes the rate that the area's last reader measured, until this one has its own. */
+  void presume(long theirs) {
+    rate = theirs;
+  }
+
   /** About how many changes the load makes in this area in some time. */
   long changesIn(long nanos) {
     return rate * TimeUnit.NANOSECONDS.toMillis(nanos) / 1000;

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
@@ -223,20 +224,48 @@ final class Sweeps {
     return mostReadBackMillis >= load.toMillis() || known.owesABacklog();
   }
 
-  /** Notes whether a backlog is waiting to be read back. */
-  void owesABacklog(boolean now) {
-    if (now != known.owesABacklog() && known.backlogs() != AreaReading.ABANDONED) {
+  ReadPositions positions() {
+    return Objects.requireNonNullElse(known.positions(), ReadPositions.NONE);
+  }
+
+  void learn(ReadPositions positions) {
+    learn(AreaReading.readAt(known.copy(), positions));
+  }
+
+  /** Notes that a pass needs the backlog after this position to be read back. */
+  void oweABacklog(long after) {
+    if (!known.owesABacklog()) {
+      learn(positions().due(after));
       add(Map.of(Count.BACKLOGS, 1L));
     }
   }
 
-  /** Notes that commits are skipped. Only further load can make up for those of a backlog. */
-  void skipped() {
+  /** Notes that the steps have reached the newest commits, and so the end of any backlog. */
+  void caughtUp() {
+    if (!positions().hasAGapThatIsDue()) {
+      endTheBacklog();
+    }
+  }
+
+  /** Notes that commits are left for later. Further load can make up for those of a backlog. */
+  void postponed() {
     if (known.owesABacklog() && underLoad.getAsBoolean()) {
       withdraw();
-      owesABacklog(false);
-    } else if (known.owesABacklog()) {
+      endTheBacklog();
+    }
+  }
+
+  /** Notes that commits may never be read back. */
+  void skipped() {
+    postponed();
+    if (known.owesABacklog()) {
       add(Map.of(Count.BACKLOGS, AreaReading.ABANDONED - known.backlogs()));
+    }
+  }
+
+  private void endTheBacklog() {
+    if (known.owesABacklog() && known.backlogs() != AreaReading.ABANDONED) {
+      add(Map.of(Count.BACKLOGS, 1L));
     }
   }
 

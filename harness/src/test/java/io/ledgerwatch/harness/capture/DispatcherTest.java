@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.api.StoreException;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.Cells;
+import io.ledgerwatch.harness.Roster;
+import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.engine.World;
@@ -13,7 +15,9 @@ import io.ledgerwatch.wire.Method;
 import io.ledgerwatch.wire.Out;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -103,6 +107,43 @@ class DispatcherTest {
 
     assertThat(await(failure, 1).kind()).isEqualTo(StoreException.Kind.COLLECTED);
     assertThat(asked).isEmpty();
+  }
+
+  @Test
+  void noAuditorOfAFleetGetsTwoHistoriesWhileAThirdAreAway() {
+    RunSpec spec = Specs.of(new Bank(1, 8, 80, 0, 5), 24, 10, 24, 10, 99);
+    Dispatcher fleet =
+        new Dispatcher(leader, leader, new Cells(spec), new Owners(), new Retries(leader));
+    List<String> able = new ArrayList<>(Roster.of(spec).relayed());
+    Collections.shuffle(able, new Random(1));
+    able.subList(0, 30).clear();
+    fleet.review(List.copyOf(able), Set.copyOf(able));
+
+    List<String> histories = firstChoices(fleet, 4);
+    assertThat(histories).doesNotHaveDuplicates().isSubsetOf(able);
+    List<String> all = firstChoices(fleet, 9);
+    assertThat(able).allMatch(node -> Collections.frequency(all, node) <= 2);
+
+    String lost = histories.get(7);
+    able.remove(lost);
+    fleet.review(List.copyOf(able), Set.copyOf(able));
+    histories.set(7, firstChoices(fleet, 4).get(7));
+    assertThat(firstChoices(fleet, 4))
+        .as("after one more is lost")
+        .isEqualTo(histories)
+        .doesNotContain(lost);
+  }
+
+  /** For the first turns of each of ten cells. */
+  private static List<String> firstChoices(Dispatcher fleet, int turns) {
+    List<String> nodes = new ArrayList<>();
+    for (int i = 0; i < 10 * turns; i++) {
+      nodes.add(
+          fleet.first(
+              new Dispatcher.Call(
+                  WORK, Out::new, "kind", i / turns, i % turns, 0, null, null, false, false)));
+    }
+    return nodes;
   }
 
   private CompletableFuture<Dispatcher.Answer> send(String holder, boolean alone) {

@@ -16,6 +16,7 @@ class ReadPaceTest {
 
   private final Throttle throttle =
       new Throttle(Specs.of(new Bank(1, 100, 1000, 0, 5), 2, 0, 2, 1, 3), Pace.NONE, 0);
+  private double storeRate = STORE_RATE;
   private long millis;
   private double committed;
   private long lateSteps;
@@ -33,6 +34,24 @@ class ReadPaceTest {
     assertThat(throttle.pace(0, 0).slowestStage()).isEqualTo("reads of single rows");
     run(40, STORE_RATE, true);
     assertThat(run(10, STORE_RATE, true)).as("once they keep up").isGreaterThan(0.99 * STORE_RATE);
+  }
+
+  @Test
+  void theLoadIsBackSoonOnceWhatSlowedTheReadersIsGone() {
+    run(20, STORE_RATE, true);
+    passesOver = true;
+    run(30, 8000, true);
+    run(12, STORE_RATE, true);
+    assertThat(run(2, STORE_RATE, true)).isGreaterThan(0.99 * STORE_RATE);
+  }
+
+  @Test
+  void aTurnInWhichTheLoadWaitedIsNotTakenForWhatTheReadersCarry() {
+    run(20, STORE_RATE, true);
+    storeRate = 2000;
+    run(2, 0, true);
+    storeRate = STORE_RATE;
+    assertThat(run(4, STORE_RATE, true)).isGreaterThan(0.5 * STORE_RATE);
   }
 
   @Test
@@ -72,7 +91,7 @@ class ReadPaceTest {
   private double run(int seconds, double readersRate, boolean maySpare) {
     double before = committed;
     for (long end = millis + 1000L * seconds; millis < end; millis += TICK_MILLIS) {
-      double rate = throttle.rate() == 0 ? STORE_RATE : Math.min(STORE_RATE, throttle.rate());
+      double rate = throttle.rate() == 0 ? storeRate : Math.min(storeRate, throttle.rate());
       committed += rate * TICK_MILLIS / 1000;
       lateSteps += rate > readersRate ? 1 : 0;
       behindMillis = rate > readersRate ? behindMillis + TICK_MILLIS : 0;

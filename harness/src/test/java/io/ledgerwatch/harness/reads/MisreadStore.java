@@ -77,6 +77,7 @@ public final class MisreadStore {
   boolean timestamps;
   public long collectedBelow;
   int changesToLeaveOut;
+  long changesListed;
   boolean sharded = true;
   int accountShards = 2;
 
@@ -220,6 +221,7 @@ public final class MisreadStore {
         .flatMap(List::stream)
         .filter(write -> range.contains(write.key()) && changesToLeaveOut-- <= 0)
         .forEach(write -> page.add(write.position(), write.key(), write.before(), write.after()));
+    changesListed += page.size();
     return page;
   }
 

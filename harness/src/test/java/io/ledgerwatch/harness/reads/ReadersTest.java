@@ -29,7 +29,6 @@ import io.ledgerwatch.harness.reads.MisreadStore.Misread;
 import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.engine.World;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -802,6 +801,23 @@ class ReadersTest {
   }
 
   @Test
+  void underAHeavyLoadAFleetsReadersListEachChangeOnce() {
+    accountShards = 6;
+    spec = Specs.of(BANK, 1, 500, 1, 1, 18);
+    startIdle(new CopyState("first", "1", "", 0), CopyKind.MEMBER);
+    Roster.of(spec).relayed().forEach(this::startNode);
+    world.start("load").every(Duration.ofMillis(20), () -> transfer(400));
+    run(1500);
+
+    store.changesListed = 0;
+    long before = store.newest();
+    run(2500);
+
+    long onBothCopies = 2 * 3 * (store.newest() - before);
+    assertThat(store.changesListed).isBetween(onBothCopies * 9 / 10, onBothCopies * 11 / 10);
+  }
+
+  @Test
   void aSecondAndAHalfInWhichNoReaderAskedIsOwed() {
     start(1, CopyKind.MEMBER, false);
     NODES.forEach(node -> world.node(node).pause());
@@ -870,9 +886,6 @@ class ReadersTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a reader that dies does not hand its backlog on",
-      failsWith = "the wrong read in the backlog")
   void soIsOneWhoseReadersRestart() {
     sharded = false;
     start(1, CopyKind.MEMBER, false);
@@ -883,42 +896,78 @@ class ReadersTest {
     store.misread = (copy, key, asked) -> key == slot ? Math.min(asked, hidden - 1) : asked;
     NODES.forEach(node -> world.node(node).kill());
     NODES.forEach(this::startNode);
-    run(4000);
+    run(1500);
+    store.misread = MisreadStore.NONE;
+    run(2500);
 
     assertThat(found).as("the wrong read in the backlog").isNotEmpty();
   }
 
   @Test
-  @KnownIssue(
-      value = "a backlog whose rows were refused after the load is never read again",
-      failsWith = "the backlogs that are still owed")
-  void aBacklogThatWasRefusedIsReadOnceTheCopyAnswers() {
-    aBacklogAfterTheLoadStaysOwedIfTheCopyRefusesToGiveItsRows();
-    run(10_000);
-
-    assertThat(facts.areas())
-        .as("the backlogs that are still owed")
-        .noneMatch(AreaReading::owesABacklog);
-  }
-
-  @Test
-  void aBacklogAfterTheLoadStaysOwedIfTheCopyRefusesToGiveItsRows() {
+  void aBacklogAfterTheLoadStaysOwedUntilTheCopyHasGivenItsRows() {
     sharded = false;
     start(1, CopyKind.MEMBER, false);
     run(Specs.LOAD.toMillis());
     underLoad = false;
     run(500);
 
+    long slot = Streams.slotKey(Streams.id(0, 9), 0, 8);
+    long hidden = store.commit(Map.of(slot, "0 2 1 1".getBytes(US_ASCII)));
     transfer(200_000);
+    long backlogEnd = store.newest();
+    store.misread =
+        (copy, key, asked) -> {
+          if (asked <= backlogEnd) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE, "busy");
+          }
+          return asked;
+        };
+    run(4000);
+    assertThat(facts.areas()).isNotEmpty().allMatch(AreaReading::owesABacklog);
+
+    store.misread = (copy, key, asked) -> key == slot ? Math.min(asked, hidden - 1) : asked;
+    run(1000);
+    store.misread = MisreadStore.NONE;
+    run(2000);
+    assertThat(found).isNotEmpty().allMatch(reads -> reads.rows().get(0).key() == slot);
+    assertThat(facts.areas()).noneMatch(AreaReading::owesABacklog);
+  }
+
+  @Test
+  void itStaysOwedForGoodIfTheCopyHasDroppedThemByThen() {
+    sharded = false;
+    start(1, CopyKind.MEMBER, false);
+    run(Specs.LOAD.toMillis());
+    underLoad = false;
+    run(500);
+
+    transfer(100_000);
     store.misread =
         (copy, key, asked) -> {
           throw new StoreException(StoreException.Kind.UNAVAILABLE, "busy");
         };
     run(1000);
+    store.collectedBelow = store.newest() - 100;
     store.misread = MisreadStore.NONE;
     run(3000);
 
     assertThat(facts.areas()).isNotEmpty().allMatch(AreaReading::owesABacklog);
+  }
+
+  @Test
+  void aHiddenCommitIsCaughtThoughAllUsualReadersOfAFleetsAreaDieAsItIsMade() {
+    spec = Specs.of(BANK, 1, 500, 1, 1, 18);
+    for (int seed = 0; seed < 4; seed++) {
+      start(seed, CopyKind.MEMBER, false);
+      List<String> usual = Roster.of(spec).relayed();
+      Roster.of(spec).all().forEach(this::startNode);
+      run(1500);
+
+      usual.forEach(node -> world.node(node).kill());
+      hideAReceipt(1000);
+
+      assertThat(books.values()).as("the hidden commit").flatMap(Suspicions::open).isNotEmpty();
+    }
   }
 
   @Test
