@@ -61,7 +61,8 @@ public record CopyStateMismatch(
   @Override
   public long fullness() {
     long told = (mishaps.local() == null ? 0L : 2L) + (mishaps.halt().isEmpty() ? 0 : 1);
-    return told << 48 | (kept == null ? 0 : kept.transfers() << 8) | balances.size();
+    long shown = kept == null ? 0 : 2 * kept.transfers() + (kept.own() > 0 ? 1 : 0);
+    return told << 48 | shown << 8 | balances.size();
   }
 
   /**

@@ -103,6 +103,15 @@ class CopyStateRuleTest {
   }
 
   @Test
+  void aLookThatPlacesTheKeptTransfersIsFullerThanOneThatGotNoHistory() {
+    CopyStateMismatch.Kept named = new CopyStateMismatch.Kept(transfer(ABORTED, 0), 44, 2);
+    CopyStateMismatch.Kept unplaced = new CopyStateMismatch.Kept(transfer(ABORTED, 0), 0, 2);
+
+    assertThat(remains("voted out", null, named).fullness())
+        .isGreaterThan(remains("voted out", null, unplaced).fullness());
+  }
+
+  @Test
   void anAbortedTransferConvictsOnlyACopyThatHasHalted() {
     CopyStateMismatch.Kept named = new CopyStateMismatch.Kept(transfer(ABORTED, 0), 44, 2);
     CopyStateMismatch.Kept unplaced = new CopyStateMismatch.Kept(transfer(ABORTED, 0), 0, 2);
