@@ -108,13 +108,25 @@ public final class Summary {
         row("audit lag", Words.span(report.now().auditLagMillis())),
         row(
             "nodes",
-            down.isEmpty()
-                ? "all " + report.progress().nodes() + " up"
-                : down.size()
-                    + " of "
-                    + report.progress().nodes()
-                    + " down: "
-                    + Words.names(down)));
+            nodesOfAFleet(report)
+                    .orElseGet(
+                        () ->
+                            down.isEmpty()
+                                ? "all " + report.progress().nodes() + " up"
+                                : down.size() + " of " + report.progress().nodes() + " down")
+                + (down.isEmpty() ? "" : ": " + Words.names(down))));
+  }
+
+  /** A host sees only its own nodes. Of the others, the leader tells how many workers it hears. */
+  private static Optional<String> nodesOfAFleet(Report report) {
+    int workers = report.plan().path("harness").path("worker_nodes").asInt(0);
+    int unheard = workers - report.now().workerNodesUp();
+    String others =
+        report.progress().phase() == RunState.Phase.LOAD && unheard > 0
+            ? unheard + " of " + workers + " worker nodes unheard; "
+            : "";
+    return Optional.of(others + report.progress().nodesDown().size() + " down on this host")
+        .filter(any -> report.plan().has("fleet"));
   }
 
   /** Where a run stands, in one line for a log. */
@@ -133,7 +145,7 @@ public final class Summary {
         Words.count(report.transfers().committed()) + " committed",
         "verified " + verified(report),
         "lag " + Words.span(report.now().auditLagMillis()),
-        report.progress().nodesDown().size() + " nodes down");
+        nodesOfAFleet(report).orElse(report.progress().nodesDown().size() + " nodes down"));
   }
 
   public static String replay(String evidence) {

@@ -8,6 +8,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.report.AppliedFault;
 import io.ledgerwatch.report.FakeRun;
+import io.ledgerwatch.report.Report;
 import io.ledgerwatch.report.Words;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.net.URL;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.node.ObjectNode;
 
 class LiveViewsTest {
   private final ByteArrayOutputStream printed = new ByteArrayOutputStream();
@@ -65,6 +67,19 @@ class LiveViewsTest {
         .startsWith(
             "\033[F\033[2K".repeat((int) frame.chars().filter(c -> c == '\n').count()) + "\033[?")
         .contains("1 of 23 down: log-2", "100/s now", "follower 100");
+  }
+
+  @Test
+  void aFleetsHostSpeaksOnlyForItsOwnNodesAndTellsOfWorkersThatTheLeaderDoesNotHear() {
+    Report report = new FakeRun().second(100).latest;
+    assertThat(Summary.progressLine(report)).endsWith("; 0 nodes down");
+
+    ObjectNode plan = (ObjectNode) report.plan();
+    plan.putObject("fleet");
+    plan.putObject("harness").put("worker_nodes", 9);
+    String nodes = "3 of 9 worker nodes unheard; 0 down on this host";
+    assertThat(Summary.progressLine(report)).endsWith(nodes);
+    assertThat(Summary.progress(report)).last().asString().endsWith(nodes);
   }
 
   @Test
