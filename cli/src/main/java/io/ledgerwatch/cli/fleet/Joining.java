@@ -1,5 +1,6 @@
 package io.ledgerwatch.cli.fleet;
 
+import io.ledgerwatch.cli.node.Doors;
 import io.ledgerwatch.cli.node.Greeting;
 import io.ledgerwatch.cli.node.Identity;
 import io.ledgerwatch.cli.node.Lobby;
@@ -70,7 +71,7 @@ public final class Joining implements AutoCloseable {
     Arrival arrival = Arrival.of(folder, fleet, host);
     Duration left = kept.isPresent() ? limit : arrival.timeLeft(limit, Instant.now());
     long deadline = System.nanoTime() + left.toNanos();
-    Panel panel = Panel.of(founder(prefix), lobby.hostsWithNodes());
+    Panel panel = Panel.of(founder(prefix), lobby.doors().hostsWithNodes());
     Entrance entrance =
         new Entrance(
             panel,
@@ -119,7 +120,7 @@ public final class Joining implements AutoCloseable {
   /** Whether the founder's fellow hosts tell of a run that is going on. */
   public static boolean isUnderWay(Wiring wiring, String founder) {
     try (Lobby lobby = new Lobby(wiring, founder)) {
-      Panel panel = Panel.of(founder, lobby.hostsWithNodes());
+      Panel panel = Panel.of(founder, lobby.doors().hostsWithNodes());
       return panel.live(lobby.ask(panel.hosts())).isPresent();
     } catch (UncheckedIOException | IllegalArgumentException e) {
       throw new UsageException("fleet: " + e.getMessage(), e);
@@ -133,7 +134,8 @@ public final class Joining implements AutoCloseable {
     return panel.isQuorum(
         panel.hosts().stream()
             .filter(other -> !other.equals(host) && !holders.contains(other))
-            .filter(other -> heard.containsKey(other) || lobby.isIdle(other))
+            .filter(
+                other -> heard.containsKey(other) || lobby.doors().knock(other) == Doors.Sign.IDLE)
             .toList());
   }
 

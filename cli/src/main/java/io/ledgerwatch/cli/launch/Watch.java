@@ -9,8 +9,11 @@ import io.ledgerwatch.audit.Verdict;
 import io.ledgerwatch.cli.fault.FaultObligations;
 import io.ledgerwatch.cli.fault.FaultRecordBook;
 import io.ledgerwatch.cli.fault.Injector;
+import io.ledgerwatch.cli.fleet.Desertion;
 import io.ledgerwatch.cli.fleet.Joining;
+import io.ledgerwatch.cli.node.Doors;
 import io.ledgerwatch.cli.node.Survivors;
+import io.ledgerwatch.cli.node.Wiring;
 import io.ledgerwatch.cli.plan.Node;
 import io.ledgerwatch.cli.plan.Plan;
 import io.ledgerwatch.cli.plan.Servers;
@@ -45,6 +48,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +73,7 @@ final class Watch {
   private final BugPlanter planter;
   private final EvidenceWriter evidence;
   private final Watchdog watchdog;
+  private final Optional<Desertion> desertion;
   private final TimeNote timeNote;
   private final ViolationHook hook;
   private final StoreCrashes crashes;
@@ -134,6 +141,14 @@ final class Watch {
             site.pollPeriod(),
             state().map(RunState::loadStartedAt).isPresent(),
             awake.nanoTime());
+    desertion =
+        Optional.ofNullable(site.host())
+            .map(
+                host -> {
+                  Doors doors = new Doors(Wiring.read(deployment.folder()));
+                  return new Desertion(
+                      host, doors.hostsWithNodes(), doors::knock, System::nanoTime);
+                });
     timeNote = new TimeNote(deployment.folder(), observer.time(), InstantSource.system());
   }
 
@@ -156,6 +171,12 @@ final class Watch {
             site.first(),
             book,
             listener);
+    ScheduledExecutorService knocking =
+        Executors.newSingleThreadScheduledExecutor(Threads.daemons("knocking"));
+    desertion.ifPresent(
+        others -> {
+          var unused = knocking.scheduleWithFixedDelay(others::look, 1, 1, TimeUnit.SECONDS);
+        });
     try (ThreadLoop loop = new ThreadLoop("hearing")) {
       DiskHandIn hearing =
           new DiskHandIn(
@@ -184,6 +205,7 @@ final class Watch {
         injector.mend();
       }
     } finally {
+      knocking.shutdownNow();
       close(injector);
     }
     crashes.news().forEach(this::cause);
@@ -377,7 +399,9 @@ final class Watch {
     }
     crashes.news().forEach(this::cause);
     deployment.space().look();
-    return crash().or(() -> watchdog.exhausted(awake.nanoTime()));
+    return crash()
+        .or(() -> watchdog.exhausted(awake.nanoTime()))
+        .or(() -> desertion.flatMap(Desertion::reason));
   }
 
   private Optional<Reason> crash() {
@@ -387,6 +411,9 @@ final class Watch {
   private void take(Known latest, Injector injector) {
     RunState polled = latest.state();
     watchdog.saw(polled, awake.nanoTime());
+    if (polled.reachesStore()) {
+      desertion.ifPresent(Desertion::led);
+    }
     Runnable save =
         () -> {
           Survivors.keep(deployment.folder(), latest.saved());

@@ -3,23 +3,17 @@ package io.ledgerwatch.cli.node;
 import io.ledgerwatch.wire.Gate;
 import io.ledgerwatch.wire.Out;
 import io.ledgerwatch.wire.SocketNetwork;
-import java.io.IOException;
-import java.net.ConnectException;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,18 +21,12 @@ import org.jspecify.annotations.Nullable;
  * of the first, so a fleet needs no more ports than its nodes have.
  */
 public final class Lobby implements AutoCloseable {
-  /** A host that is down usually says so at once. This is for one that is slow. */
-  private static final Duration TO_ANSWER = Duration.ofSeconds(5);
-
-  /** A fault may have stopped some of a host's nodes. */
-  private static final int DOORS = 3;
-
   /** A host that has stood still for longer may have outlasted the run that it was entering. */
   private static final Duration PROOF_LASTS = Duration.ofSeconds(5);
 
   private final Wiring wiring;
   private final String host;
-  private final Map<String, List<String>> nodesByHost;
+  private final Doors doors;
   private final SocketNetwork caller;
   private final Set<Identity> expected = new HashSet<>();
   private @Nullable SocketNetwork listener;
@@ -62,16 +50,12 @@ public final class Lobby implements AutoCloseable {
   public Lobby(Wiring wiring, String host) {
     this.wiring = wiring;
     this.host = host;
-    nodesByHost =
-        wiring.addresses().keySet().stream()
-            .collect(
-                Collectors.groupingBy(
-                    node -> wiring.address(node).host(), LinkedHashMap::new, Collectors.toList()));
+    doors = new Doors(wiring);
     caller = network("client-lobby", Secret.ofVisitors(wiring));
   }
 
-  public List<String> hostsWithNodes() {
-    return List.copyOf(nodesByHost.keySet());
+  public Doors doors() {
+    return doors;
   }
 
   /** The greetings of those of these hosts that answer, less this one. */
@@ -95,7 +79,7 @@ public final class Lobby implements AutoCloseable {
     shown = new Shown(greeting);
     SocketNetwork open = listener;
     if (open == null) {
-      String node = nodes(host).get(0);
+      String node = doors.of(host).get(0);
       open = network(node, UUID.randomUUID().toString());
       listener = open;
       Greeting.serve(open, Secret.ofVisitors(wiring), this::answer);
@@ -113,11 +97,6 @@ public final class Lobby implements AutoCloseable {
     return Optional.ofNullable(listener).map(SocketNetwork::self);
   }
 
-  /** Whether a host can be reached, and has nothing listening. */
-  public boolean isIdle(String other) {
-    return nodes(other).stream().limit(DOORS).allMatch(this::refuses);
-  }
-
   @Override
   public void close() {
     if (listener != null) {
@@ -131,31 +110,18 @@ public final class Lobby implements AutoCloseable {
   }
 
   private CompletableFuture<Optional<Greeting>> ask(String other, int door) {
-    if (door == Math.min(DOORS, nodes(other).size())) {
+    if (door == doors.of(other).size()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     return caller
-        .call(nodes(other).get(door), Greeting.ASK, new Out(), TO_ANSWER)
+        .call(doors.of(other).get(door), Greeting.ASK, new Out(), Doors.TO_ANSWER)
         .thenApply(reply -> Optional.of(reply.json(Greeting.class)))
         .exceptionallyCompose(silent -> ask(other, door + 1));
-  }
-
-  private boolean refuses(String node) {
-    try (Socket socket = new Socket()) {
-      socket.connect(wiring.resolve(node), (int) TO_ANSWER.toMillis());
-      return false;
-    } catch (IOException e) {
-      return e instanceof ConnectException;
-    }
   }
 
   private SocketNetwork network(String self, String secret) {
     return new SocketNetwork(
         new SocketNetwork.Settings(self, wiring::resolve, secret, true, wiring.tls(), 1),
         Gate.OPEN);
-  }
-
-  private List<String> nodes(String of) {
-    return Objects.requireNonNull(nodesByHost.get(of));
   }
 }

@@ -149,7 +149,7 @@ public final class NodeMain {
   private Store leased(Store store, Wiring wiring, Identity run, boolean takesReads) {
     String host = wiring.address(name).host();
     Lobby lobby = new Lobby(wiring, host);
-    Panel panel = Panel.of(host, lobby.hostsWithNodes());
+    Panel panel = Panel.of(host, lobby.doors().hostsWithNodes());
     RunMark mark = new RunMark(store);
     return new CutOffStore(
         takesReads ? new WithinARun(store, RunMark.KEY, run.run()) : store,
