@@ -14,6 +14,7 @@ import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -28,6 +29,9 @@ final class Carrier extends Tenure {
   /** It makes one entry for each answer of the resolver, so this bounds what it can carry. */
   private static final int ENTRY_BYTES = 4 << 20;
 
+  /** So that the resolver has one to rule on, while others wait for its log or for this node. */
+  private static final int OPEN_QUESTIONS = 3;
+
   private final ShardSplitter shards;
   private final int step;
   private final int group;
@@ -38,7 +42,8 @@ final class Carrier extends Tenure {
   private long version;
 
   private long askedAt;
-  private boolean asking;
+  private int openQuestions;
+  private CompletableFuture<?> lastAnswerTaken = CompletableFuture.completedFuture(null);
   private boolean owesRows;
 
   Carrier(
@@ -75,26 +80,39 @@ final class Carrier extends Tenure {
 
   @Override
   void work() {
-    if (asking || !hasRoom() || !leads()) {
+    if (openQuestions == OPEN_QUESTIONS || !hasRoom() || !leads()) {
       return;
     }
-    if (hasRequests() ? hasCome(askedAt + spacingNanos) : loop.nanoTime() - askedAt >= IDLE_NANOS) {
+    if (hasRequests() ? hasCome(askedAt + spacingNanos) : hasBeenIdle()) {
       ask(takeRequests(ENTRY_BYTES));
     }
   }
 
+  private boolean hasBeenIdle() {
+    return openQuestions == 0 && loop.nanoTime() - askedAt >= IDLE_NANOS;
+  }
+
+  /**
+   * Answers are taken in the order of their questions. Any order would be safe, but an answer that
+   * overtook another would make the other's grant void.
+   */
   private void ask(List<Request> requests) {
-    asking = true;
+    openQuestions++;
     askedAt = loop.nanoTime();
     Outline outline =
         Outline.of(group, committed().grants(), requests.stream().map(Request::batch).toList());
+    CompletableFuture<In> answer = resolver.call(CommitCalls.RESOLVE, outline.encode());
+    CompletableFuture<In> inTurn = lastAnswerTaken.thenCompose(earlier -> answer);
+    CompletableFuture<Void> taken = new CompletableFuture<>();
+    lastAnswerTaken = taken;
     loop.when(
-        resolver.call(CommitCalls.RESOLVE, outline.encode()),
+        inTurn,
         (reply, failure) -> {
-          asking = false;
+          openQuestions--;
           if (failure != null || !leads() || !take(reply, requests)) {
             requests.forEach(one -> one.answer(CommitCalls.refused(one.batch().size())));
           }
+          taken.complete(null);
           drain();
         });
   }
@@ -111,7 +129,7 @@ final class Carrier extends Tenure {
         log(open, nothing, committed -> {});
       }
     }
-    // A resolver grants below this log's end only if its group has lost its disks.
+    // This grant is void if the resolver got the questions in another order, or lost its disks.
     if (own == null || own.base() < version) {
       return false;
     }

@@ -8,6 +8,7 @@ import io.ledgerwatch.wire.Out;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * What a carrier asks the resolver: transactions without their values.
@@ -87,11 +88,11 @@ record Outline(int group, List<Grant> logged, Longs ends, Longs keys, Longs stam
 
   /** A batch has about one stamp for each shard. So each is sent once, and then by its number. */
   private void writeStamps(Out out) {
-    Map<Long, Integer> numbers = new HashMap<>();
+    Long2LongHashMap numbers = new Long2LongHashMap(0);
     out.unsigned(stamps.size());
     for (int i = 0; i < stamps.size(); i++) {
-      Integer number = numbers.putIfAbsent(stamps.get(i), numbers.size() + 1);
-      if (number == null) {
+      long number = numbers.putIfAbsent(stamps.get(i), numbers.size() + 1L);
+      if (number == 0) {
         out.unsigned(0).signed(stamps.get(i));
       } else {
         out.unsigned(number);

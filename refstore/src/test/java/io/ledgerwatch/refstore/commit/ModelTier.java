@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 final class ModelTier {
   private static final int GROUPS = 3;
   private static final int KEYS = 4;
+  private static final int OPEN_QUESTIONS = 3;
   private static final int STEPS = 400;
 
   /** The rule that is left out. */
@@ -30,6 +31,8 @@ final class ModelTier {
     HORIZON,
     /** A carrier logs an empty entry for each open grant whose rows it does not have. */
     VOIDS,
+    /** A carrier refuses the rows for a grant that it has already logged as empty. */
+    STAYS_VOID,
     /** A carrier asks even when it has nothing to commit. */
     IDLE_ASKS,
     /** A carrier settles only what its group has committed. */
@@ -103,7 +106,7 @@ final class ModelTier {
     } else if (draw < 20) {
       carrier.askIdly();
     } else if (draw < 23) {
-      carrier.asking = null;
+      carrier.asking.poll();
     } else if (draw < 26) {
       elect(group);
     } else if (draw < 50) {
@@ -120,7 +123,7 @@ final class ModelTier {
 
   private void recover() {
     for (int group = 1; group < GROUPS; group++) {
-      leader(group).asking = null;
+      leader(group).asking.clear();
       leader(group).askIdly();
     }
     do {
@@ -179,7 +182,9 @@ final class ModelTier {
     final List<Entry> assumed;
     final Map<Integer, Long> recent = new HashMap<>();
     final long horizon;
-    Object asking;
+
+    /** The open questions. They reach the resolver, and their answers come, in any order. */
+    final Queue<Object> asking = new ArrayDeque<>();
 
     Leader(int group) {
       this.group = group;
@@ -210,9 +215,9 @@ final class ModelTier {
     }
 
     void ask(Write write) {
-      if (asking == null) {
+      if (asking.size() < OPEN_QUESTIONS) {
         Object call = new Object();
-        asking = call;
+        asking.add(call);
         long logged = end(without == Without.COMMITTED_SETTLEMENTS ? assumed : committed);
         messages.add(() -> anyLeader(0).resolve(this, call, logged, write));
       }
@@ -227,10 +232,12 @@ final class ModelTier {
               && write.stamp <= end(assumed)
               && write.stamp >= recent.getOrDefault(write.key, horizon);
       long version = granted ? end(assumed) + 1 : Long.MAX_VALUE;
+      long through = granted ? version : end(assumed);
       Runnable answer =
           () -> {
             List<Long> open =
                 open(without == Without.COMMITTED_LISTS ? assumed : committed, carrier.group);
+            open.removeIf(later -> later > through);
             messages.add(() -> carrier.answered(call, open, version, granted ? write : null));
           };
       boolean waits = granted && without != Without.COMMITTED_GRANTS;
@@ -244,16 +251,15 @@ final class ModelTier {
     }
 
     void answered(Object call, List<Long> open, long version, Write write) {
-      if (!call.equals(asking)) {
+      if (!asking.remove(call)) {
         return;
       }
-      asking = null;
       for (long other : open) {
         if (other > end(assumed) && other < version && without != Without.VOIDS) {
           propose(new Entry(group, other, false, null), () -> {});
         }
       }
-      if (write != null) {
+      if (write != null && (version > end(assumed) || without == Without.STAYS_VOID)) {
         Runnable reply = () -> acknowledged.put(version, write);
         propose(new Entry(group, version, false, write), reply);
         if (without == Without.COMMITTED_ROWS) {
