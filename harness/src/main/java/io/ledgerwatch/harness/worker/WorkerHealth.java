@@ -130,11 +130,12 @@ final class WorkerHealth {
         IntStream.range(0, answers.size())
             .anyMatch(t -> answers.status(t) == Commits.Status.UNKNOWN);
     long noted = Long.MIN_VALUE;
+    long tenthOfAll = time.at(answerAt) / Tenth.MILLIS;
     for (int t = 0; t < answers.size(); t++) {
       if (answers.status(t).isCommitted() || answers.wasConfined(t)) {
         OptionalLong own = answers.heardAt(t);
         long heard = own.orElse(answerAt);
-        long tenth = time.at(heard) / Tenth.MILLIS;
+        long tenth = own.isEmpty() ? tenthOfAll : time.at(heard) / Tenth.MILLIS;
         if (tenth != noted) {
           noted = tenth;
           boolean late = slept || (heldUp && own.isEmpty());
