@@ -27,7 +27,7 @@ the first idea, but a node that is paused or dead when a cut begins or ends woul
 5,000 requests a second, each answered in JSON. So the period grows with the fleet, to hold the total
 near 200 a second, and only about six hosts poll often. Every host lingers for three periods. The
 first plan was that only auditors' hosts linger, but a run that found nothing must still ask the
-store's nodes whether the bug struck, and they would be gone.
+store's nodes whether the bug struck, and they would be gone. Hosts now [linger only for those that are missing](outside-the-load.md).
 
 ## Who may empty the prefix
 

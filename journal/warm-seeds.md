@@ -62,7 +62,7 @@ A warm harness still takes about one core at 200 transfers a second. Its profile
 
 ## The auditors hurry only on one machine
 
-[The quicker opening](short-runs.md) is now in the product for runs on one machine. A fleet's hosts take far longer to arrive than it saves. The existing simulations go on playing a fleet's timing, and `HurrySimulationTest` plays the other.
+[The quicker opening](short-runs.md) is now in the product for runs on one machine. A fleet's hosts took far longer to arrive than it saves, so fleets got it only [later](outside-the-load.md). The existing simulations go on playing the slower timing, and `HurrySimulationTest` plays the other.
 
 An earlier form hurried in every schedule, and also sent the last heartbeat early. Seven tests then had a seed that failed, and two tests of known issues passed. They were played again with `-Dsim.hurry=true` on the product's own timing:
 
