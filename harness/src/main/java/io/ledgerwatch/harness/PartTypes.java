@@ -7,6 +7,7 @@ import io.ledgerwatch.harness.check.LastBalances;
 import io.ledgerwatch.harness.check.PassedWindows;
 import io.ledgerwatch.harness.check.WindowEnds;
 import io.ledgerwatch.harness.facts.Chain;
+import io.ledgerwatch.harness.facts.CloseWork;
 import io.ledgerwatch.harness.facts.ComparedTables;
 import io.ledgerwatch.harness.facts.DropCounts;
 import io.ledgerwatch.harness.facts.Exercise;
@@ -18,6 +19,7 @@ import io.ledgerwatch.harness.facts.Markers;
 import io.ledgerwatch.harness.facts.OpeningScans;
 import io.ledgerwatch.harness.facts.OperationCounts;
 import io.ledgerwatch.harness.facts.Outages;
+import io.ledgerwatch.harness.facts.Overdue;
 import io.ledgerwatch.harness.facts.Owed;
 import io.ledgerwatch.harness.facts.OwnSums;
 import io.ledgerwatch.harness.facts.Part;
@@ -80,6 +82,8 @@ public final class PartTypes extends SimpleModule {
     @JsonSubTypes.Type(value = WindowEnds.class, name = "window-ends"),
     @JsonSubTypes.Type(value = PassedWindows.class, name = "passed-windows"),
     @JsonSubTypes.Type(value = KeptPast.class, name = "kept-past"),
+    @JsonSubTypes.Type(value = CloseWork.class, name = "close-work"),
+    @JsonSubTypes.Type(value = Overdue.class, name = "overdue"),
   })
   public interface Names {}
 

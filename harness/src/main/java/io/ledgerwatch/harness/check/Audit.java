@@ -21,6 +21,7 @@ import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.OperationCounts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.SlotTotals;
+import io.ledgerwatch.harness.facts.WorkDone;
 import io.ledgerwatch.harness.reads.AreaNumbers;
 import io.ledgerwatch.harness.reads.BalanceChange;
 import io.ledgerwatch.harness.reads.FirstLists;
@@ -30,6 +31,7 @@ import io.ledgerwatch.harness.reads.Suspicions;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,6 +61,9 @@ public final class Audit {
   /** Copies that keep up give a snapshot within this time of each other. */
   private static final long GATHERING_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** An audit that keeps up has verified all but this much, which a successor reads in moments. */
+  private static final long USUAL_LAG_NANOS = Duration.ofSeconds(8).toNanos();
+
   private final ClosableLoop scope;
   private final Auditors auditors;
   private final Layout layout;
@@ -76,6 +81,7 @@ public final class Audit {
   private final LoggedBalances balances;
   private final SlotAudit slots;
   private final Map<String, CopyAudit> copies = new LinkedHashMap<>();
+  private final List<CopyWork> work = new ArrayList<>();
   private final IntentLogAudit ledger;
   private final SnapshotPeriod snapshotPeriod;
   private final Takeover takeover;
@@ -93,6 +99,7 @@ public final class Audit {
   private long owed;
 
   private long delayNanos;
+  private boolean snapshotsRest;
 
   public Audit(
       Loop loop,
@@ -113,10 +120,11 @@ public final class Audit {
     this.layout = auditors.layout();
     this.keeper = keeper;
     progress = from;
-    snapshotMarkedAt = loop.nanoTime();
+    // Leaders that each began the periods anew could take turns for ever with no snapshot.
+    snapshotMarkedAt = loop.nanoTime() - takeover.age().toNanos();
     delayNanos = spec.auditDelay().toNanos();
     snapshotPeriod = new SnapshotPeriod(spec, layout.copies().size());
-    windows = new Windows(layout, from, loop.nanoTime());
+    windows = new Windows(layout, from, snapshotMarkedAt, loop::visited);
     reads =
         new ReadAudit(
             from.window(),
@@ -129,7 +137,7 @@ public final class Audit {
     doubts = new DoubtAudit(scope, auditors, windows, keeper);
     shares = new Workload(spec.bank()).shares();
     PathAudit paths = new PathAudit(scope, store, keeper);
-    PartAudit parts = new PartAudit(windows, this::advance);
+    PartAudit parts = new PartAudit(windows, this::moved);
     ledger =
         new IntentLogAudit(
             scope,
@@ -139,19 +147,18 @@ public final class Audit {
             takeover.ledgers(),
             spec.slots(),
             heartbeatsSent,
-            this::advance);
+            this::moved);
     limits = new LimitAudit(spec.bank(), layout, windows, ledger, keeper, loop::nanoTime);
     balances =
         new LoggedBalances(
             scope, auditors, windows, keeper, log, ledger, heartbeatsSent, spec.maxPause());
-    pieces = new PieceAudit(windows, parts, balances, keeper, this::advance);
+    pieces = new PieceAudit(windows, parts, balances, keeper, this::moved);
     checks = new Checks(spec.bank(), layout, windows, reads, parts, pieces, keeper, loop::nanoTime);
     for (String copy : layout.copies()) {
       CopyReader reader = new CopyReader(scope, auditors, keeper, copy, spec.auditors().size());
       parts.add(copy, reader);
       boolean oldReads = layout.kind(copy).oldReads();
-      copies.put(
-          copy,
+      CopyAudit audit =
           new CopyAudit(
               scope,
               windows,
@@ -160,8 +167,10 @@ public final class Audit {
               copy,
               oldReads,
               reader,
-              this::advance,
-              this::addSnapshot));
+              this::moved,
+              this::addSnapshot);
+      copies.put(copy, audit);
+      work.add(new CopyWork(copy, audit, reader));
     }
 
     queries =
@@ -175,7 +184,7 @@ public final class Audit {
     sideChecks = Stream.concat(Stream.of(paths, queries), lasting.stream()).toList();
     LoggedSlots logged =
         new LoggedSlots(scope, auditors, windows, keeper, log, ledger, heartbeatsSent);
-    SlotBridge bridge = new SlotBridge(scope, spec, log, this::advance);
+    SlotBridge bridge = new SlotBridge(scope, spec, log, this::moved);
     slots = new SlotAudit(scope, auditors, windows, keeper, ledger, logged, bridge, this::isQuiet);
     handover = new Handover(windows, copies, ledger, keeper);
   }
@@ -209,6 +218,13 @@ public final class Audit {
     return new AuditStatus(scope, windows, copies, ledger, checks, sideChecks, queries, limits);
   }
 
+  /** Adds how far each check has got. */
+  public void tell(WorkDone done) {
+    done.through("receipts joined", ledger.joined()).through("log cleared", ledger.cleared());
+    sideChecks.forEach(check -> check.tell(done));
+    work.forEach(copy -> copy.tell(done));
+  }
+
   public SnapshotPeriod snapshotPeriod() {
     return snapshotPeriod;
   }
@@ -222,7 +238,8 @@ public final class Audit {
    * Ends windows at the heartbeats that the previous leader sent and did not verify, and makes the
    * checks on what it had read of them.
    */
-  public void inherit(List<WindowEnd> marks) {
+  public void inherit() {
+    List<WindowEnd> marks = takeover.ends();
     NavigableMap<Long, Long> ages = new TreeMap<>(Map.of(Long.MAX_VALUE, 0L));
     marks.forEach(mark -> ages.put(mark.heartbeat().ordinal(), mark.ageMillis()));
     for (Takeover.Step step : takeover.steps()) {
@@ -241,9 +258,26 @@ public final class Audit {
 
   private Window inherit(WindowEnd mark) {
     long markedAt = scope.nanoTime() - Duration.ofMillis(mark.ageMillis()).toNanos();
-    Window window = new Window(mark.heartbeat(), markedAt, 0, mark.snapshot());
-    add(window, false);
+    boolean last = closesAt(mark.heartbeat());
+    Window window = new Window(mark.heartbeat(), markedAt, 0, mark.snapshot() || last);
+    add(window, last);
     return window;
+  }
+
+  /** Whether it has inherited a heartbeat as the last, and owes all the checks of a close there. */
+  public boolean closesAt(Heartbeat heartbeat) {
+    return heartbeat.equals(takeover.last())
+        && takeover.ends().stream().anyMatch(end -> end.heartbeat().equals(heartbeat));
+  }
+
+  /** How long a stretch of the inherited windows has yet to be joined, beyond the plan's delay. */
+  public Duration inheritedBacklog() {
+    return takeover.spanAfter(ledger.furthest()).minusNanos(delayNanos);
+  }
+
+  /** While they rest, only the snapshots that are asked for are taken, and no routine ones. */
+  public void restSnapshots(boolean rest) {
+    snapshotsRest = rest;
   }
 
   /** Ends a window at an acknowledged heartbeat, and says whether it was a new one. */
@@ -251,7 +285,7 @@ public final class Audit {
     long now = scope.nanoTime();
     boolean due =
         (slots.wantsAScan(sent) && lastCommon <= checkedThrough())
-            || snapshotPeriod.isOver(now - snapshotMarkedAt, copies.values());
+            || (!snapshotsRest && snapshotPeriod.isOver(now - snapshotMarkedAt, copies.values()));
     Window window = new Window(heartbeat, now, sent, needsSnapshot || due);
     window.positionInReply = keeper.facts().part(Chain.NONE).positionInReply(heartbeat).orElse(0L);
     boolean added = add(window, needsSnapshot);
@@ -298,7 +332,17 @@ public final class Audit {
     delayNanos = 0;
   }
 
-  public void advance() {
+  /** The checks walk all windows, so with many they wait for the next tick. */
+  private void moved() {
+    if (windows.areMany()) {
+      readOn();
+    } else {
+      advance();
+    }
+  }
+
+  /** Starts the reads and joins that may start, and gives the window that every copy has read. */
+  private long readOn() {
     while (!delayed.isEmpty() && scope.nanoTime() - delayed.element().markedAt >= delayNanos) {
       windows.add(delayed.remove());
     }
@@ -306,7 +350,11 @@ public final class Audit {
     long readThrough =
         copies.values().stream().mapToLong(CopyAudit::historyThrough).min().orElseThrow();
     ledger.advance(readThrough);
-    pieces.advance(readThrough);
+    return readThrough;
+  }
+
+  public void advance() {
+    pieces.advance(readOn());
     balances.advance(checks::balances);
     limits.advance(checkedThrough(), this::isGathered);
     // What a search may need stays pinned, and nothing past a violation is called verified.
@@ -316,13 +364,13 @@ public final class Audit {
       verify();
       weighAhead();
       slots.judgeAhead(progress, verifiable());
-      handover.advance();
       doubts.advance(copy -> cleared(copy).ordinal());
     } else if (isQuiet()) {
       Window end = verifiable();
       balanced(end).ifPresent(join -> slots.clear(progress, end));
       slots.judgeAhead(progress, end);
     }
+    handover.advance(standing().lagNanos() > USUAL_LAG_NANOS + delayNanos);
   }
 
   /** Keeps the history after a window for the workers' reads, until it is called again. */

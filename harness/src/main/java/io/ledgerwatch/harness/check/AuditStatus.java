@@ -130,14 +130,6 @@ public final class AuditStatus {
             .ordinal());
   }
 
-  /** A number that changes whenever a check through this window makes headway. */
-  public long headway(long window) {
-    long done = Math.min(window, ledger.cleared()) + Math.min(window, ledger.joined());
-    return done
-        + sideChecks.stream().mapToLong(SideCheck::headway).sum()
-        + copies.values().stream().mapToLong(copy -> copy.headway(window)).sum();
-  }
-
   /** How old the last verified heartbeat is. */
   public long lagNanos() {
     return loop.nanoTime() - windows.verified().markedAt;

@@ -157,13 +157,6 @@ final class CopyAudit {
         && reader.scansAtOnce();
   }
 
-  /** A number that grows with each step towards a window, and stands still from there. */
-  long headway(long window) {
-    return Math.min(window, checkedThrough())
-        + Math.min(window, historyThrough())
-        + (checkedThrough() < window ? reader.scanned() : 0);
-  }
-
   boolean owesSnapshot() {
     return !scans.isEmpty() || !unsnapped.isEmpty();
   }

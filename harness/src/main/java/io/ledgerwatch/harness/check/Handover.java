@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.check;
 
+import io.ledgerwatch.harness.facts.CloseWork;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import java.util.ArrayList;
@@ -8,12 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Keeps the {@link PassedWindows} in the facts up to date, for the next leader. */
+/**
+ * Keeps the {@link PassedWindows} in the facts up to date, for the next leader. That goes on after
+ * a finding, which stops the progress, up to the first window that has failed.
+ */
 final class Handover {
-  /** A new leader reads fewer windows than this in moments, so they are not worth saving. */
-  private static final int LEAST_WINDOWS = 32;
-
-  /** Unless they have more transfers than this. */
+  /** A new leader reads a few seconds with fewer transfers in moments, so those are not saved. */
   private static final long LEAST_TRANSFERS = 1_000_000;
 
   /** Every auditor writes its facts whole, a few times a second. */
@@ -36,18 +37,26 @@ final class Handover {
   /**
    * Saves the work up to the last snapshot or checkpoint that the ledger check has cleared, if that
    * is new.
+   *
+   * @param lags whether the progress is further behind than usual
    */
-  void advance() {
+  void advance(boolean lags) {
     long verified = windows.verified().ordinal();
     PassedWindows saved = keeper.facts().part(PassedWindows.NONE);
     if (!saved.windows().isEmpty() && saved.verified() < verified) {
       keeper.learn(Facts.of(new PassedWindows(verified, List.of(), List.of())));
     }
-    long cleared = ledger.cleared();
+    // The snapshot at the close's last heartbeat takes in the slots, whose tallies are not saved.
+    CloseWork.Last last = keeper.facts().part(CloseWork.NONE).last();
+    long through = Math.min(ledger.cleared(), last == null ? Long.MAX_VALUE : last.horizon() - 1);
+    if (through <= lookedAt) {
+      return;
+    }
     Window end =
-        windows.reach(window -> window.isSound() && window.ordinal() <= cleared, this::isAStart);
+        windows.reach(window -> window.isSound() && window.ordinal() <= through, this::isAStart);
     if (end.ordinal() > Math.max(lookedAt, verified)
-        && (end.ordinal() > verified + LEAST_WINDOWS || transfersUpTo(end) > LEAST_TRANSFERS)) {
+        && Takeover.precedesAnyFork(end.heartbeat, keeper.facts())
+        && (lags || transfersUpTo(end) > LEAST_TRANSFERS)) {
       lookedAt = end.ordinal();
       save(end);
     }

@@ -9,6 +9,7 @@ import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.audit.exhibit.PathsExhibit;
 import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.WorkDone;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.List;
@@ -58,10 +59,10 @@ final class PathAudit implements SideCheck {
     copies.forEach(copy -> copy.mostRows = 0);
   }
 
-  /** Grows while the comparisons that are owed read more rows than any earlier try of them has. */
+  /** The most rows that any try at each comparison has read. */
   @Override
-  public long headway() {
-    return copies.stream().mapToLong(copy -> copy.mostRows).sum();
+  public void tell(WorkDone done) {
+    copies.forEach(copy -> done.add("rows by both paths on " + copy.name, copy.mostRows));
   }
 
   /** The copies that still owe a comparison, in words. */

@@ -9,6 +9,7 @@ import io.ledgerwatch.audit.Heartbeat;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.HeldChecks;
+import io.ledgerwatch.harness.facts.WorkDone;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.Comparator;
@@ -54,7 +55,8 @@ final class QueryAudit implements SideCheck {
     this.failed = failed;
     this.members =
         members.stream()
-            .map(copy -> new Member(queries.stream().map(one -> new Task(copy, one)).toList()))
+            .map(
+                copy -> new Member(copy, queries.stream().map(one -> new Task(copy, one)).toList()))
             .toList();
     if (!queries.isEmpty()) {
       loop.every(PERIOD, this::tick);
@@ -68,10 +70,13 @@ final class QueryAudit implements SideCheck {
     members.forEach(Member::startOver);
   }
 
-  /** Grows while a check that is owed runs for longer than any earlier try of it has. */
+  /** A query cannot be cut into steps, so its longest try counts, up to its own time limit. */
   @Override
-  public long headway() {
-    return tasks().mapToLong(task -> task.longestNanos).sum();
+  public void tell(WorkDone done) {
+    for (Member member : members) {
+      long nanos = member.tasks.stream().mapToLong(task -> task.longestNanos).sum();
+      done.add("seconds of checks on " + member.copy, Duration.ofNanos(nanos).toSeconds());
+    }
   }
 
   /** The position through which every check has held; empty if the plan has none. */
@@ -149,6 +154,7 @@ final class QueryAudit implements SideCheck {
   }
 
   private final class Member {
+    private final String copy;
     private final List<Task> tasks;
     private @Nullable Task running;
     private long startedAt;
@@ -158,7 +164,8 @@ final class QueryAudit implements SideCheck {
 
     private volatile @Nullable Snapshot open;
 
-    Member(List<Task> tasks) {
+    Member(String copy, List<Task> tasks) {
+      this.copy = copy;
       this.tasks = tasks;
     }
 
@@ -178,7 +185,8 @@ final class QueryAudit implements SideCheck {
             .max(Comparator.comparing(Task::isOwed).thenComparingLong(task -> now - task.dueAt))
             .ifPresent(this::start);
       } else if (startedFor == owed && snapshot != null && running.isAwaited()) {
-        running.longestNanos = Math.max(running.longestNanos, now - startedAt);
+        long took = Math.min(now - startedAt, running.query.limit().toNanos());
+        running.longestNanos = Math.max(running.longestNanos, took);
       } else if (startedFor != owed && snapshot != null && now - startedAt > LEAST_REST_NANOS) {
         // A try that began too early to count would only delay those that do.
         open = null;

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.check;
 
+import io.ledgerwatch.harness.facts.WorkDone;
 import java.util.List;
 
 /**
@@ -18,8 +19,8 @@ public interface SideCheck {
   /** What it still needs for the heartbeat that it owes, in words. */
   List<String> waitingFor();
 
-  /** Grows while work that the close waits for gets on, so that the close does not give up. */
-  long headway();
+  /** Adds how far it has got with what it owes, so that the close does not give up. */
+  void tell(WorkDone done);
 
   /** A window before the snapshot that it is reading now, which the store must therefore keep. */
   default long readsFrom() {

@@ -163,11 +163,6 @@ public final class Facts {
     return (P) parts.like(none).orElse(none);
   }
 
-  /** The sum of every part's {@link Part#headway}. */
-  public long headway() {
-    return parts().stream().mapToLong(part -> part.headway(this)).sum();
-  }
-
   List<Part<?>> parts() {
     return parts.all();
   }

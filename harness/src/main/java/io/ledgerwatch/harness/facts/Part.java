@@ -17,7 +17,7 @@ public interface Part<P extends Part<P>> {
 
   /**
    * What keeps the run from passing, as far as is known. Later facts may discharge it, and the
-   * close waits for them as long as it makes headway. Only a part that the facts hold is asked.
+   * close waits for them as long as it makes progress. Only a part that the facts hold is asked.
    */
   default List<Reason> doubts(Setting setting, Facts facts) {
     return List.of();
@@ -26,11 +26,6 @@ public interface Part<P extends Part<P>> {
   /** Whether it can speak against a pass, and is small enough to go with {@link Facts#notes}. */
   default boolean objects() {
     return false;
-  }
-
-  /** A number that changes while its doubts are being cleared up, and that keeps a close going. */
-  default long headway(Facts facts) {
-    return 0;
   }
 
   /**

@@ -65,7 +65,7 @@ public record RunClock(
         Math.max(deadMillis, other.deadMillis),
         loadMillis,
         stalledMillis,
-        waitedMillis,
+        Math.max(waitedMillis, other.waitedMillis),
         pauses,
         outages,
         recent == null || other.recent == null ? recent : recent.merge(other.recent));

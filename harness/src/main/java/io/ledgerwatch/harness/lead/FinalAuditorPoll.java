@@ -73,6 +73,7 @@ public final class FinalAuditorPoll {
   private final Consumer<In> take;
   private final LongSupplier patienceNanos;
   private @Nullable Round round;
+  private Map<Long, Long> waited = Map.of();
 
   /** An auditor has been heard once {@code take} has returned from its answer to {@code ask}. */
   public FinalAuditorPoll(
@@ -90,7 +91,7 @@ public final class FinalAuditorPoll {
 
   /** Goes on with the call for the proof that ends at a window, and says whether it is over. */
   boolean isOver(long window) {
-    Round current = round != null && round.window == window ? round : new Round(window);
+    Round current = round != null && hasBegun(window) ? round : new Round(window);
     round = current;
     long now = loop.nanoTime();
     if (now - current.askAt >= 0) {
@@ -98,7 +99,8 @@ public final class FinalAuditorPoll {
       current.callTheSilent();
     }
     return current.down.containsAll(current.silent)
-        || now - current.begunAt > FinalWorkerPoll.GONE_NANOS + patienceNanos.getAsLong();
+        || now - current.begunAt + waited.getOrDefault(window, 0L)
+            > FinalWorkerPoll.GONE_NANOS + patienceNanos.getAsLong();
   }
 
   /** Those that the latest call has not heard. */
@@ -106,8 +108,12 @@ public final class FinalAuditorPoll {
     return round == null ? Set.of() : round.silent;
   }
 
-  /** A number that changes when a call begins. */
-  long headway() {
-    return round == null ? 0 : round.window;
+  boolean hasBegun(long window) {
+    return round != null && round.window == window;
+  }
+
+  /** Shortens the call for one window, by time for which an earlier leader has waited. */
+  void resume(long window, long waitedNanos) {
+    waited = Map.of(window, waitedNanos);
   }
 }

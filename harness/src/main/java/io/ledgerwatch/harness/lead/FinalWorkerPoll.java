@@ -28,19 +28,30 @@ final class FinalWorkerPoll {
   private final FactKeeper keeper;
   private final LogWatch log;
   private final HeardWorkers workers;
+  private final long waitedNanos;
+  private final int nodes;
   private final Set<String> silent = new TreeSet<>();
   private @Nullable Long closedAt;
 
   /** Since when nobody has had more to say. */
   private @Nullable Long quietSince;
 
-  FinalWorkerPoll(Loop loop, RunSpec spec, FactKeeper keeper, LogWatch log, HeardWorkers workers) {
+  /** {@code waitedNanos} is for how long earlier leaders have waited for the silent. */
+  FinalWorkerPoll(
+      Loop loop,
+      RunSpec spec,
+      FactKeeper keeper,
+      LogWatch log,
+      HeardWorkers workers,
+      long waitedNanos) {
+    this.waitedNanos = waitedNanos;
     this.loop = loop;
     this.keeper = keeper;
     this.log = log;
     this.workers = workers;
     silent.addAll(spec.workerNodes());
     spec.logGroups().forEach(silent::addAll);
+    nodes = silent.size();
   }
 
   /** Notes who has spoken, and rules out a pass once replies that it needs are gone for good. */
@@ -51,7 +62,7 @@ final class FinalWorkerPoll {
     }
     long now = loop.nanoTime();
     Facts facts = keeper.facts();
-    closedAt = closedAt == null ? now : closedAt;
+    closedAt = closedAt == null ? now - waitedNanos : closedAt;
     boolean spoke = silent.removeIf(workers::isDone);
     spoke |= silent.removeAll(log.status().answered());
     spoke |= silent.removeAll(facts.part(Witnesses.NONE).testified());
@@ -78,6 +89,10 @@ final class FinalWorkerPoll {
 
   boolean awaitsAWorker() {
     return workers.busy();
+  }
+
+  int heard() {
+    return nodes - silent.size();
   }
 
   Set<String> silent() {

@@ -1,5 +1,6 @@
 package io.ledgerwatch.harness.lead;
 
+import io.ledgerwatch.harness.facts.CloseWork;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.wire.Loop;
@@ -25,6 +26,10 @@ final class LateFaults {
   LateFaults(Loop loop, FactKeeper keeper) {
     this.loop = loop;
     this.keeper = keeper;
+    // An earlier leader has waited for the faults that its last heartbeat followed.
+    CloseWork.Last last = keeper.facts().part(CloseWork.NONE).last();
+    pulse = last == null ? 0 : last.pulse();
+    heardAt = loop.nanoTime() - QUIET_NANOS;
   }
 
   /** A number that grows while that goes on. */

@@ -34,11 +34,12 @@ final class LeaderLog {
     }
   }
 
-  void closing(long millis, Supplier<AuditStatus> audit, Supplier<Awaited> awaited) {
+  void closing(
+      long millis, long stillMillis, Supplier<AuditStatus> audit, Supplier<Awaited> awaited) {
     if (isDue(millis)) {
       LOG.info(
-          "The close has made no headway for {} ms, and waits for: {}. {}",
-          keeper.facts().clock().stalledMillis(),
+          "The close has made no progress for {} ms, and waits for: {}. {}",
+          stillMillis,
           awaited.get(),
           standing(audit.get()));
     }

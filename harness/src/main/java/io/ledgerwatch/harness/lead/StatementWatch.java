@@ -14,6 +14,7 @@ import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Statements;
 import io.ledgerwatch.harness.facts.Statements.Asked;
+import io.ledgerwatch.harness.facts.WorkDone;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.Comparator;
@@ -126,13 +127,12 @@ final class StatementWatch implements SideCheck {
         .toList();
   }
 
-  /**
-   * Grows while a statement that the close waits for is slow, and has taken longer than any earlier
-   * try.
-   */
+  /** A statement cannot be cut into steps, so its longest try counts, up to its own time limit. */
   @Override
-  public long headway() {
-    return tasks.stream().mapToLong(task -> task.longestNanos + (task.done ? 1 : 0)).sum();
+  public void tell(WorkDone done) {
+    long nanos = tasks.stream().mapToLong(task -> task.longestNanos).sum();
+    done.add("statements on " + copy, tasks.stream().filter(task -> task.done).count())
+        .add("seconds of statements on " + copy, Duration.ofNanos(nanos).toSeconds());
   }
 
   /** Gives up the statement that is under way. */

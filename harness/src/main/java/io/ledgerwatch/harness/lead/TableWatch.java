@@ -15,6 +15,7 @@ import io.ledgerwatch.harness.check.SideCheck;
 import io.ledgerwatch.harness.facts.ComparedTables;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.WorkDone;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -40,8 +41,8 @@ final class TableWatch implements SideCheck {
   private static final long REST_AFTER_A_FAILURE_NANOS = Duration.ofMillis(500).toNanos();
   private static final String NO_TABLE = "no such table";
 
-  /** Later rounds are no headway, so a table that never rests cannot keep the close going. */
-  private static final int ROUNDS_OF_HEADWAY = 2 * TableExhibit.ROUNDS;
+  /** Later rounds are no progress, so a table that never rests cannot keep the close going. */
+  private static final int LISTED_ROUNDS = 2 * TableExhibit.ROUNDS;
 
   private final Loop loop;
   private final FactKeeper keeper;
@@ -57,7 +58,7 @@ final class TableWatch implements SideCheck {
   private long least;
 
   private int roundsEnded;
-  private long headway;
+  private long rowsRead;
   private String trouble = "";
 
   private record Answer(Heartbeat shown, TableDigests digests) {}
@@ -102,10 +103,11 @@ final class TableWatch implements SideCheck {
     return facts.part(ComparedTables.NONE).agreed() < owed && !facts.hasFailedACheck();
   }
 
-  /** Grows while a member's tables are read further than they were before. */
+  /** The first few rounds, with the most rows that any try has read in each. */
   @Override
-  public long headway() {
-    return headway;
+  public void tell(WorkDone done) {
+    done.add("rounds of the tables", Math.min(roundsEnded, LISTED_ROUNDS))
+        .add("rows of the tables", rowsRead);
   }
 
   /** Gives up the reads that are under way. */
@@ -141,7 +143,7 @@ final class TableWatch implements SideCheck {
       round.put(member.copy, member.answer.digests);
       through = Math.min(through, member.answer.shown.floor());
     }
-    headway += ++roundsEnded <= ROUNDS_OF_HEADWAY ? 1 : 0;
+    roundsEnded++;
     Map<String, String> leftOut = new TreeMap<>();
     round.values().forEach(one -> leftOut.putAll(one.leftOut()));
     List<String> differing =
@@ -229,10 +231,9 @@ final class TableWatch implements SideCheck {
 
     void tick() {
       Snapshot snapshot = open;
-      if (snapshot != null && snapshot.rowsCompared() > mostRows) {
-        mostRows = snapshot.rowsCompared();
-        headway += roundsEnded < ROUNDS_OF_HEADWAY ? 1 : 0;
-      }
+      long rows = Math.max(mostRows, snapshot == null ? 0 : snapshot.rowsCompared());
+      rowsRead += roundsEnded < LISTED_ROUNDS ? rows - mostRows : 0;
+      mostRows = rows;
       if (!asking && answer == null && loop.nanoTime() - restsUntil >= 0) {
         ask(least);
       }

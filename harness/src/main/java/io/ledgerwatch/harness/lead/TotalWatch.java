@@ -22,6 +22,7 @@ import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.OwnSums;
 import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.harness.facts.WorkDone;
 import io.ledgerwatch.harness.reads.Refills;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
@@ -141,10 +142,13 @@ final class TotalWatch implements SideCheck {
     return rightAt < owed && !keeper.facts().hasFailedACheck();
   }
 
-  /** Grows while a sum that the close waits for has taken longer than any earlier try. */
+  /** A sum cannot be cut into steps, so its longest try counts, up to its own time limit. */
   @Override
-  public long headway() {
-    return longestNanos;
+  public void tell(WorkDone done) {
+    long seconds = Duration.ofNanos(longestNanos).toSeconds();
+    done.add(
+        (askedFor == owed ? "seconds of the last sum on " : "seconds of a sum on ") + name,
+        seconds);
   }
 
   /** A window that is before the snapshot of the sum under way, if there is one. */

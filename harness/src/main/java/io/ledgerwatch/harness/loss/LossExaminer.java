@@ -25,9 +25,11 @@ import io.ledgerwatch.harness.facts.Chain;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.ForkSides;
+import io.ledgerwatch.harness.facts.Overdue;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Shown;
 import io.ledgerwatch.harness.facts.SurvivingSlots;
+import io.ledgerwatch.harness.facts.WorkDone;
 import io.ledgerwatch.harness.loss.LossCount.Found;
 import io.ledgerwatch.harness.search.SlotReader;
 import io.ledgerwatch.harness.search.SlotReader.Due;
@@ -37,10 +39,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -59,6 +63,9 @@ public final class LossExaminer implements Examiner {
 
   private static final Duration SLOTS_LIMIT = Duration.ofSeconds(10);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(300);
+
+  /** What one look finds may need a second to confirm it. */
+  private static final int QUICK_LOOKS = 2;
 
   private static final int MOST_OVERDUE_STREAMS = 16;
   private static final Duration IN_PART = Duration.ofSeconds(30);
@@ -100,11 +107,16 @@ public final class LossExaminer implements Examiner {
   /** What was known before the last look that came to a result, and whether the log gave all. */
   private @Nullable Known lookedFor;
 
+  /** All that such a look was ever made for. */
+  private final Set<Known> everLookedFor = new HashSet<>();
+
+  /** How many looks are still to go only to the transfers that an earlier leader found overdue. */
+  private int quickLooks;
+
   private boolean counted;
   private boolean spreading;
   private boolean looking;
   private long wokenAt;
-  private long headway;
   private @Nullable Known known;
   private @Nullable Known completeFor;
 
@@ -122,6 +134,26 @@ public final class LossExaminer implements Examiner {
     reader = new SlotReader(loop, source.store(), auditors, slots);
     unanswered = new UnansweredLosses(source);
     uptimes = new Uptimes(source);
+    quickLooks = Overdue.open(keeper.facts()).isEmpty() ? 0 : QUICK_LOOKS;
+  }
+
+  /** Whether an earlier leader has left overdue transfers, whose slots are still to be read. */
+  public boolean hasInheritedALook() {
+    return quickLooks > 0 && !Overdue.open(keeper.facts()).isEmpty();
+  }
+
+  /** Saves the transfers that the ledger check or a worker misses, unless some are saved. */
+  public void saveOverdue(List<TransferId> lacked) {
+    Facts facts = keeper.facts();
+    List<TransferId> missed =
+        Stream.concat(audit.ledger().overdue().stream(), lacked.stream())
+            .distinct()
+            .limit(Overdue.MOST)
+            .toList();
+    if (!missed.isEmpty() && facts.filings().isEmpty() && Overdue.open(facts).isEmpty()) {
+      // The next heartbeat may be on its way already.
+      keeper.learn(Facts.of(new Overdue(facts.heartbeat().ordinal() + 2, missed)));
+    }
   }
 
   /** Whether some member's slots have been held against the log. */
@@ -169,10 +201,10 @@ public final class LossExaminer implements Examiner {
     return spreading || (forked && (lookedFor == null || !lookedFor.logClosed));
   }
 
-  /** Grows with the first look that comes to a result on each state of what is known. */
+  /** Only the first look that comes to a result on each state of what is known counts. */
   @Override
-  public long headway() {
-    return headway;
+  public void tell(WorkDone done) {
+    done.add("looks at the slots", everLookedFor.size());
   }
 
   /**
@@ -184,8 +216,11 @@ public final class LossExaminer implements Examiner {
       return heartbeat -> {};
     }
     List<TransferId> overdue =
-        Stream.concat(
-                audit.ledger().overdue().stream(), lacked.stream().filter(any -> hasManySlots()))
+        Stream.of(
+                hasInheritedALook() ? Overdue.open(keeper.facts()) : List.<TransferId>of(),
+                audit.ledger().overdue(),
+                hasManySlots() ? lacked : List.<TransferId>of())
+            .flatMap(List::stream)
             .distinct()
             .toList();
     Due due = new Due(audit.ledger().decided(), overdue, known);
@@ -208,7 +243,8 @@ public final class LossExaminer implements Examiner {
           examine(now.fork, now.disputes, since),
           (done, failure) -> {
             Futures.crashOn(failure);
-            loop.schedule(BETWEEN_LOOKS, () -> looking = false);
+            loop.schedule(
+                hasInheritedALook() ? Duration.ZERO : BETWEEN_LOOKS, () -> looking = false);
           });
     }
   }
@@ -244,20 +280,20 @@ public final class LossExaminer implements Examiner {
   /**
    * While the log is open, a large table of slots is read only for the streams that have overdue
    * transfers, unless nothing has shown in time what is wrong. The count then waits for the close.
+   * A leader that has inherited such transfers begins with them too, as it may not last long.
    */
   private CompletableFuture<Void> examine(
       List<Look> current, List<Look> looks, LossExhibit.@Nullable Fork fork, Instant since) {
     Due due = current.stream().findFirst().map(Look::due).orElse(null);
-    boolean inPart =
-        due != null
-            && hasManySlots()
-            && fork == null
-            && !due.known().logClosed()
-            && (!keeper.facts().filings().isEmpty()
-                || (due.known().contradicted()
-                    ? keeper.now().isBefore(since.plus(IN_PART))
-                    : loop.nanoTime() - wokenAt < HINT_NANOS));
-    if (due == null || !inPart) {
+    if (isOutdated(due)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    boolean quick = hasInheritedALook();
+    quickLooks -= quick && due != null ? 1 : 0;
+    if (due == null
+        || fork != null
+        || due.known().logClosed()
+        || !(quick || (hasManySlots() && mayWaitForTheClose(due, since)))) {
       return auditors
           .patience()
           .some(loop, SLOTS_LIMIT, current, member -> rings(member, KeyRange.table(Keys.RECEIPTS)))
@@ -277,6 +313,22 @@ public final class LossExaminer implements Examiner {
             streams.isEmpty() ? List.of() : current,
             member -> rings(member, streams))
         .thenCompose(members -> fileOverdue(List.copyOf(members.values()), due, looks, since));
+  }
+
+  /** A look from before the log closed would only delay the exact count of a known loss. */
+  private boolean isOutdated(@Nullable Due due) {
+    return due != null
+        && !due.known().logClosed()
+        && known != null
+        && known.logClosed
+        && keeper.facts().loss().map(LossExhibit::first).isPresent();
+  }
+
+  private boolean mayWaitForTheClose(Due due, Instant since) {
+    return !keeper.facts().filings().isEmpty()
+        || (due.known().contradicted()
+            ? keeper.now().isBefore(since.plus(IN_PART))
+            : loop.nanoTime() - wokenAt < HINT_NANOS);
   }
 
   private CompletableFuture<Void> fileOverdue(
@@ -590,7 +642,7 @@ public final class LossExaminer implements Examiner {
     // A count may be a bound only because a log node's answer was lost, so it gets a second try.
     boolean last = exact || then.equals(lookedFor);
     counted = exact || (counted && then.equals(lookedFor));
-    headway += then.equals(lookedFor) ? 0 : 1;
+    everLookedFor.add(then);
     lookedFor = then;
     completeFor = then.logClosed && everyCopy && last && !spreading ? then : null;
   }

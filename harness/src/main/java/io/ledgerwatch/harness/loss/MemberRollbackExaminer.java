@@ -28,6 +28,7 @@ import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Shown;
+import io.ledgerwatch.harness.facts.WorkDone;
 import io.ledgerwatch.harness.loss.CopySource.Weighed;
 import io.ledgerwatch.harness.loss.LossCount.Found;
 import io.ledgerwatch.harness.search.SlotReader.Due;
@@ -116,8 +117,8 @@ final class MemberRollbackExaminer {
     return complete && !unconfirmed.isEmpty() && 2 * unconfirmed.size() < source.writers().size();
   }
 
-  long headway() {
-    return weigher.headway();
+  void tell(WorkDone done) {
+    done.add("records weighed for a rollback", weigher.recordsRead());
   }
 
   /** Tells later leaders what this one has read. */

@@ -18,6 +18,7 @@ import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
+import io.ledgerwatch.harness.facts.WorkDone;
 import io.ledgerwatch.harness.loss.CopyStateExaminer.Cause;
 import io.ledgerwatch.harness.search.ChangedReceipts;
 import io.ledgerwatch.harness.search.Looks;
@@ -68,13 +69,14 @@ public final class OffChain implements Examiner {
   /** One copy, and since when its history has been checked through the same window. */
   private final class Watch {
     final CopyStateExaminer examiner;
-    final Looks looks = new Looks(loop);
+    final Looks looks;
     long window;
     long since = loop.nanoTime();
     boolean unexplained;
 
-    Watch(CopyStateExaminer examiner) {
-      this.examiner = examiner;
+    Watch(String copy) {
+      examiner = new CopyStateExaminer(source, copy);
+      looks = new Looks(loop, "the rows of " + copy, keeper);
     }
 
     void note(Window read) {
@@ -96,9 +98,9 @@ public final class OffChain implements Examiner {
     loop = audit.scope();
     keeper = source.keeper();
     branches = new BranchExaminer(source);
-    branchLooks = new Looks(loop);
+    branchLooks = new Looks(loop, "branches", keeper);
     lapses = new MemberRollbackExaminer(source);
-    lapseLooks = new Looks(loop);
+    lapseLooks = new Looks(loop, "rollbacks", keeper);
     survivors = new SurvivorExaminer(source);
     vanished =
         source.auditors().layout().copies().stream()
@@ -124,7 +126,7 @@ public final class OffChain implements Examiner {
             .toList();
     for (String copy : source.auditors().layout().copies()) {
       (source.auditors().layout().kind(copy).atomic() ? watches : rowByRow)
-          .put(copy, new Watch(new CopyStateExaminer(source, copy)));
+          .put(copy, new Watch(copy));
     }
   }
 
@@ -166,8 +168,14 @@ public final class OffChain implements Examiner {
   }
 
   @Override
-  public long headway() {
-    return survivors.headway() + lapses.headway();
+  public void tell(WorkDone done) {
+    survivors.tell(done);
+    lapses.tell(done);
+    if (!keeper.facts().clean()) {
+      branchLooks.tell(done);
+      lapseLooks.tell(done);
+      watches.values().forEach(watch -> watch.looks.tell(done));
+    }
   }
 
   private boolean hasLookedAtSides() {

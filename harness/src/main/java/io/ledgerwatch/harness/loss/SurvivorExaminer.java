@@ -14,6 +14,7 @@ import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Progress;
+import io.ledgerwatch.harness.facts.WorkDone;
 import io.ledgerwatch.harness.search.Looks;
 import io.ledgerwatch.wire.Loop;
 import java.util.HashSet;
@@ -51,9 +52,8 @@ final class SurvivorExaminer {
     return !looks.isOwed(() -> loss().map(this::owed).orElse(List.of()).isEmpty());
   }
 
-  /** Grows while a long look makes headway. */
-  long headway() {
-    return weigher.headway();
+  void tell(WorkDone done) {
+    done.add("records weighed for a loss", weigher.recordsRead());
   }
 
   void advance() {

@@ -27,8 +27,8 @@ final class Weigher {
     this.source = source;
   }
 
-  /** Grows while a long look makes headway. */
-  long headway() {
+  /** In all its readings. Only a few are ever owed. */
+  long recordsRead() {
     return recordsRead;
   }
 

@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.judge.Setting;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Part;
 import io.ledgerwatch.harness.facts.RunClock;
+import io.ledgerwatch.harness.facts.WorkDone;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -90,12 +91,14 @@ public record Reading(List<AreaReading> areas, long judged, long owedMillis)
         .toList();
   }
 
-  @Override
-  public long headway(Facts facts) {
-    return areas.stream()
-        .filter(area -> area.owesABacklog() && area.backlogs() != AreaReading.ABANDONED)
-        .mapToLong(area -> area.checked() / MANY_ROWS)
-        .sum();
+  /** Adds how far the backlogs that a pass needs have been read. */
+  public void tell(WorkDone done) {
+    for (int i = 0; i < areas.size(); i++) {
+      AreaReading area = areas.get(i);
+      if (area.owesABacklog() && area.backlogs() != AreaReading.ABANDONED) {
+        done.add("backlog of area " + i, area.checked() / MANY_ROWS);
+      }
+    }
   }
 
   /** Why the reading under load is not enough yet. */

@@ -1,11 +1,16 @@
 package io.ledgerwatch.harness.search;
 
 import io.ledgerwatch.harness.Futures;
+import io.ledgerwatch.harness.facts.CloseWork;
+import io.ledgerwatch.harness.facts.FactKeeper;
+import io.ledgerwatch.harness.facts.WorkDone;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Repeats a look, one at a time, with a pause that grows with its cost. */
 public final class Looks {
@@ -15,19 +20,37 @@ public final class Looks {
   /** The close waits for no more looks than these. */
   private static final int MOST_OWED = 6;
 
+  /** A new leader makes this many itself, since what one finds may need a second to confirm it. */
+  private static final int OWED_BY_EACH_LEADER = 2;
+
   private final Loop loop;
+  private final ToLongFunction<String> madeEarlier;
+  private final String name;
   private boolean busy;
-  private Object counting = false;
+  private @Nullable Object counting;
   private int ended;
 
   public Looks(Loop loop) {
+    this(loop, "", item -> 0);
+  }
+
+  /** For looks that are on the close's list, so that those of earlier leaders count. */
+  public Looks(Loop loop, String name, FactKeeper keeper) {
+    this(loop, name, item -> keeper.facts().part(CloseWork.NONE).amount(item));
+  }
+
+  private Looks(Loop loop, String name, ToLongFunction<String> madeEarlier) {
     this.loop = loop;
+    this.name = name;
+    this.madeEarlier = madeEarlier;
   }
 
   /** Starts a look if one is due. The count of looks begins anew when {@code counts} changes. */
   public void start(Object counts, Supplier<CompletableFuture<?>> look) {
-    ended = counts.equals(counting) ? ended : 0;
-    counting = counts;
+    if (!counts.equals(counting)) {
+      counting = counts;
+      ended = (int) Math.min(MOST_OWED - OWED_BY_EACH_LEADER, madeEarlier.applyAsLong(item()));
+    }
     if (busy) {
       return;
     }
@@ -45,5 +68,13 @@ public final class Looks {
 
   public boolean isOwed(BooleanSupplier answered) {
     return ended < MOST_OWED && !answered.getAsBoolean();
+  }
+
+  public void tell(WorkDone done) {
+    done.add(item(), Math.min(MOST_OWED, ended));
+  }
+
+  private String item() {
+    return "looks at %s, %x".formatted(name, String.valueOf(counting).hashCode());
   }
 }

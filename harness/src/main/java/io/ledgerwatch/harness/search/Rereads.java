@@ -5,6 +5,8 @@ import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.RowExhibit;
 import io.ledgerwatch.audit.judge.Anomaly;
 import io.ledgerwatch.audit.judge.Filing;
+import io.ledgerwatch.harness.facts.CloseWork;
+import io.ledgerwatch.harness.facts.WorkDone;
 import io.ledgerwatch.harness.loss.CopySource;
 import io.ledgerwatch.harness.loss.Examiner;
 import io.ledgerwatch.harness.loss.LackedTransfer;
@@ -26,6 +28,9 @@ public final class Rereads implements Examiner {
   /** How long the close waits for reads that may be wrong to come right. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** A new leader gives them this long, however long earlier leaders have. */
+  private static final long OWN_PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
   /** One thing that reads have said, and the way to ask again. */
   public interface Claim {
     /** Asks once more, and files what that shows. Completes on the loop. */
@@ -35,15 +40,17 @@ public final class Rereads implements Examiner {
     boolean isInDoubt();
   }
 
-  private record Watch(Claim claim, Looks looks, long since) {}
+  private record Watch(String item, Claim claim, Looks looks, long since) {}
 
   private final CopySource source;
   private final Loop loop;
   private final RowWatcher watcher;
+  private final List<Exhibit> inherited;
   private final Map<Object, Watch> watches = new HashMap<>();
 
   Rereads(CopySource source) {
     this.source = source;
+    inherited = source.filed(Exhibit.class).toList();
     loop = source.audit().scope();
     watcher = new RowWatcher(loop, source.auditors(), source.audit().windows(), source.keeper());
   }
@@ -53,6 +60,11 @@ public final class Rereads implements Examiner {
     return open().stream()
         .noneMatch(
             watch -> loop.nanoTime() - watch.since < PATIENCE_NANOS && watch.claim.isInDoubt());
+  }
+
+  @Override
+  public void tell(WorkDone done) {
+    watches.values().forEach(watch -> done.add(watch.item, 1));
   }
 
   void advance() {
@@ -71,6 +83,7 @@ public final class Rereads implements Examiner {
         if (source.writers().contains(lack.copy())) {
           open.add(
               watch(
+                  exhibit,
                   List.of(exhibit.subject(), lack),
                   () -> new LackedTransfer(source, exhibit, lack)));
         }
@@ -78,18 +91,30 @@ public final class Rereads implements Examiner {
       if (exhibit instanceof RowExhibit row
           && source.keeper().judge().anomalies(row).stream()
               .anyMatch(one -> one.blame() == Anomaly.Blame.BY_READS)) {
-        open.add(watch(row, () -> new LastingRow(source, row)));
+        open.add(watch(row, row, () -> new LastingRow(source, row)));
       } else if (exhibit instanceof RowExhibit row && row.lender() == null && watcher.isOpen(row)) {
         open.add(
-            watch(List.of(row.subject(), row.observations()), () -> new OpenRow(watcher, filing)));
+            watch(
+                row,
+                List.of(row.subject(), row.observations()),
+                () -> new OpenRow(watcher, filing)));
       }
     }
     return open;
   }
 
-  private Watch watch(Object key, Supplier<Claim> claim) {
+  private Watch watch(Exhibit exhibit, Object key, Supplier<Claim> claim) {
     return watches.computeIfAbsent(
-        key, none -> new Watch(claim.get(), new Looks(loop), loop.nanoTime()));
+        key,
+        none -> {
+          String item = "rereads of " + exhibit.subject();
+          long waited =
+              inherited.contains(exhibit)
+                  ? CloseWork.since(item, source.keeper().facts()).toNanos()
+                  : 0;
+          long since = loop.nanoTime() - Math.min(waited, PATIENCE_NANOS - OWN_PATIENCE_NANOS);
+          return new Watch(item, claim.get(), new Looks(loop), since);
+        });
   }
 
   /** The exhibits that show a wrong read of a copy. */

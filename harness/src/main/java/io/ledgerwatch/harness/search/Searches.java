@@ -16,9 +16,11 @@ import io.ledgerwatch.harness.capture.Auditors;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.Window;
 import io.ledgerwatch.harness.check.Windows;
+import io.ledgerwatch.harness.facts.CloseWork;
 import io.ledgerwatch.harness.facts.FactKeeper;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Witnesses;
+import io.ledgerwatch.harness.facts.WorkDone;
 import io.ledgerwatch.harness.loss.CopySource;
 import io.ledgerwatch.harness.loss.Examiner;
 import io.ledgerwatch.harness.loss.KeptHistory;
@@ -76,6 +78,8 @@ public final class Searches {
   /** Once the log is closed, no transfer can come that would explain a renumbered heartbeat. */
   private static final Duration LAST_WORD = Duration.ofSeconds(5);
 
+  private static final String RESUMED = "audit resumed";
+
   /** A window's history, or one copy's snapshot at its end. */
   private record Subject(Window window, @Nullable String snapshotOf) {}
 
@@ -85,6 +89,9 @@ public final class Searches {
   /** The last search of a subject. {@code attempts} counts those that lacked something. */
   private record Done(
       Inputs inputs, boolean complete, boolean logClosed, int attempts, long at, long slowest) {}
+
+  /** A search that only repeats an earlier result is no progress. */
+  private record Result(Subject subject, Set<String> copies, boolean complete, boolean logClosed) {}
 
   private final Loop loop;
   private final Layout layout;
@@ -109,6 +116,7 @@ public final class Searches {
   private final List<Examiner> refiners;
 
   private final Map<Subject, Done> done = new HashMap<>();
+  private final Set<Result> results = new HashSet<>();
   private final Set<Subject> running = new HashSet<>();
 
   /** Waits go by the loop's clock. The wall clock may jump, and is only for the report. */
@@ -122,7 +130,6 @@ public final class Searches {
   /** Null unless the store has gone back behind a heartbeat. */
   private @Nullable KeptHistory kept;
 
-  private long finished;
   private boolean toldOfLostHistory;
 
   /** {@code resumed} if the audit was begun because {@link #needsResuming} said so. */
@@ -198,6 +205,11 @@ public final class Searches {
     return kept != null && !hasLostAShard() && knowsLosses() && kept.needsResuming();
   }
 
+  /** Whether an earlier leader has come that far. */
+  public static boolean wereResumed(Facts facts) {
+    return facts.fork() != null && facts.part(CloseWork.NONE).amount(RESUMED) > 0;
+  }
+
   /** Whether the store has gone back, and no later heartbeat is of use to the search. */
   public boolean endAtAFork() {
     return hasLostAShard()
@@ -232,21 +244,36 @@ public final class Searches {
         .unless(losses.isComplete(), "a look at every copy's slots with the log closed");
   }
 
-  /** Grows while the searches make headway. */
-  public long finished() {
-    return finished + finders.stream().mapToLong(Examiner::headway).sum();
+  /** Adds how far they have got. */
+  public void tell(WorkDone work) {
+    work.add("searches", results.size())
+        .add("long steps of searches", slowWork.steps())
+        .add(RESUMED, resumed ? 1 : 0);
+    Stream.concat(finders.stream(), refiners.stream()).forEach(one -> one.tell(work));
+  }
+
+  /** Whether an earlier leader has left a look that needs nothing of the audit. */
+  public boolean hasInheritedALook() {
+    return losses.hasInheritedALook();
   }
 
   /**
    * Starts what is due.
    *
    * @param closed whether the log will not change any more
-   * @param hint whether something else suggests that the store has lost commits
+   * @param stuck whether the close stands still, as it does if the store has lost commits
+   * @param lacked transfers that workers have found missing from their slots
    */
   public void advance(
-      LossExhibit.@Nullable Fork fork, List<Dispute> disputes, boolean closed, boolean hint) {
+      LossExhibit.@Nullable Fork fork,
+      List<Dispute> disputes,
+      boolean closed,
+      boolean stuck,
+      List<TransferId> lacked) {
     // One look through millions of transfers can take longer than the close may stand still.
-    finished += slowWork.isHardAtWork(loop.nanoTime()) && !idle() ? 1 : 0;
+    slowWork.count(loop.nanoTime(), () -> !idle());
+    losses.saveOverdue(lacked);
+    boolean hint = stuck || !lacked.isEmpty() || losses.hasInheritedALook();
     kept = fork == null ? null : new KeptHistory(audit, keeper, fork.builtOn(), resumed);
     closedAt = closed ? Objects.requireNonNullElse(closedAt, loop.nanoTime()) : null;
     boolean contradicted =
@@ -471,7 +498,7 @@ public final class Searches {
         (complete, failure) -> {
           Futures.crashOn(failure);
           running.remove(subject);
-          finished++;
+          results.add(new Result(subject, inputs.copies, complete, logClosed));
           Done last = done.get(subject);
           // The search of a window builds on what those of earlier windows found.
           if (copy == null

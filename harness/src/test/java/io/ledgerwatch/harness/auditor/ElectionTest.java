@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ledgerwatch.harness.sim.engine.World;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ElectionTest {
   private static final Duration STEP = Duration.ofMillis(100);
@@ -19,6 +21,19 @@ class ElectionTest {
 
     assertThat(first.takeOver(true, 0, true)).isTrue();
     assertThat(fifth.takeOver(true, 0, true)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false, false", "2, true, false", "2, false, true"})
+  void onceALeaderHasBeenReplacedTheNextOneThatIsGoneIsReplacedSooner(
+      long term, boolean mayLive, boolean takesOver) {
+    Election election = election(0);
+    election.hear(new LeadClaim(true, 1, 1), true, false);
+    world.run(Duration.ofMillis(1200));
+    election.hear(new LeadClaim(true, term, (int) term), true, false);
+    world.run(Duration.ofMillis(500));
+
+    assertThat(election.takeOver(true, 0, mayLive)).isEqualTo(takesOver);
   }
 
   @Test

@@ -116,6 +116,8 @@ class PartSizesTest {
         kind(40 * KB, n -> new Outages(List.of(new Outage(9L * n, 5, Outage.Cause.STORE)))),
         kind(40 * KB, PartSizesTest::fault),
         kind(KB, n -> new KeptPast(n, Map.of("primary", (long) n))),
+        kind(KB, n -> new Overdue(n, List.of(new TransferId(1, n)))),
+        kind(KB, PartSizesTest::closeWork),
         // These hold the audit's backlog. The first lists are those of an audit that has stopped.
         kind(120 * KB, PartSizesTest::windowEnd),
         kind(400 * KB, PartSizesTest::passedWindow),
@@ -260,6 +262,10 @@ class PartSizesTest {
   private static FaultRecords fault(int n) {
     return FaultRecords.of(
         List.of(FaultRecord.begun(n % 8, n, "worker-" + n % 300, n, n).seen("")));
+  }
+
+  private static CloseWork closeWork(int n) {
+    return CloseWork.NONE.naming(beat(n), n, 0).with(new WorkDone(n).add("list " + n, n), n);
   }
 
   private static WindowEnds windowEnd(int n) {

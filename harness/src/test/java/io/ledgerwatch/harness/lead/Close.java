@@ -125,7 +125,7 @@ final class Close implements IntentLogKeeper, FactKeeper.Shelf {
   }
 
   void startClosing() {
-    witnesses = new FinalWorkerPoll(term, spec, keeper, log, workers);
+    witnesses = new FinalWorkerPoll(term, spec, keeper, log, workers, 0);
     prover = new Prover(term, spec, keeper, log, witnesses, lastCall());
   }
 

@@ -1,10 +1,12 @@
 package io.ledgerwatch.harness.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.mockito.AdditionalAnswers.answerVoid;
 import static org.mockito.ArgumentMatchers.any;
 import static org.mockito.ArgumentMatchers.anyBoolean;
 import static org.mockito.ArgumentMatchers.anyInt;
 import static org.mockito.ArgumentMatchers.anyLong;
+import static org.mockito.Mockito.doAnswer;
 import static org.mockito.Mockito.mock;
 import static org.mockito.Mockito.when;
 import static org.mockito.Mockito.withSettings;
@@ -25,11 +27,16 @@ import io.ledgerwatch.audit.exhibit.Exhibit;
 import io.ledgerwatch.audit.exhibit.LossExhibit;
 import io.ledgerwatch.harness.check.Audit;
 import io.ledgerwatch.harness.check.AuditStatus;
+import io.ledgerwatch.harness.facts.CloseWork;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.FaultRecords;
 import io.ledgerwatch.harness.facts.HistoryCoverage;
+import io.ledgerwatch.harness.facts.RunClock;
 import io.ledgerwatch.harness.facts.Witnesses;
+import io.ledgerwatch.harness.facts.WorkDone;
+import io.ledgerwatch.harness.reads.AreaReading;
 import io.ledgerwatch.harness.reads.Question;
+import io.ledgerwatch.harness.reads.Reading;
 import io.ledgerwatch.harness.reads.Suspicion;
 import io.ledgerwatch.harness.reads.Suspicions;
 import io.ledgerwatch.harness.search.Searches;
@@ -37,6 +44,7 @@ import io.ledgerwatch.wire.CallException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +53,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which heartbeat is the last, and when a close is given up. The plan allows a pause of 60 s. */
 class ClosingTest {
@@ -54,7 +64,7 @@ class ClosingTest {
   private static final int MAX_PAUSE = 60;
 
   private final Close close = new Close();
-  private final Closing closing = close.closing();
+  private Closing closing = close.closing();
   private final Audit audit = mock(Audit.class, withSettings().stubOnly());
   private final AuditStatus standing = mock(AuditStatus.class, withSettings().stubOnly());
   private final Searches searches = mock(Searches.class, withSettings().stubOnly());
@@ -69,7 +79,12 @@ class ClosingTest {
   private boolean idle = true;
   private boolean knowsLosses = true;
   private boolean forked;
-  private boolean moving;
+
+  /** How far the audit says that it has got. */
+  private Consumer<WorkDone> work = done -> {};
+
+  private boolean inheritsTheLast;
+  private boolean snapshotsRest;
   private Ending ending;
 
   ClosingTest() {
@@ -83,6 +98,9 @@ class ClosingTest {
               }
               return takesHeartbeats;
             });
+    when(audit.closesAt(any())).then(call -> inheritsTheLast);
+    doAnswer(answerVoid((WorkDone done) -> work.accept(done))).when(audit).tell(any());
+    doAnswer(call -> snapshotsRest = call.getArgument(0)).when(audit).restSnapshots(anyBoolean());
     when(standing.hasSnapshotFrom(anyLong())).then(call -> hasSnapshots);
     when(standing.needsSnapshotFrom(anyLong(), anyBoolean())).then(call -> needsSnapshot);
     when(standing.hasJoined(anyLong())).then(call -> joined);
@@ -98,6 +116,7 @@ class ClosingTest {
       OptionalLong wanted = closing.wantedLastHeartbeat();
       close.run(0.2);
       acknowledge(wanted);
+      boolean moving = closing.getsOn(audit, searches);
       close.keeper.learn(
           Facts.of(Phase.CLOSING, close.keeper.facts().clock().waited(200, 200, moving)));
       ending = closing.ending(audit, searches, forked).orElse(null);
@@ -106,7 +125,32 @@ class ClosingTest {
   }
 
   private void acknowledge(OptionalLong wanted) {
-    closing.mark(audit, new Heartbeats.Acknowledged(close.heartbeat(), 1), wanted);
+    closing.mark(audit, searches, new Heartbeats.Acknowledged(close.heartbeat(), 1), wanted);
+  }
+
+  private void replaceTheLeader() {
+    close.lead();
+    closing = close.closing();
+    closing.takeUp(audit);
+  }
+
+  /** Like {@link #run}, with a new leader after every five seconds. */
+  private int runWithNewLeaders(Runnable afterEach) {
+    int seconds = run(5);
+    while (ending == null && seconds < 1000) {
+      replaceTheLeader();
+      afterEach.run();
+      seconds += run(5);
+    }
+    return seconds;
+  }
+
+  private CloseWork saved() {
+    return close.keeper.facts().part(CloseWork.NONE);
+  }
+
+  private long now() {
+    return close.keeper.facts().clock().waitedMillis();
   }
 
   private void findALoss(boolean exact) {
@@ -139,7 +183,7 @@ class ClosingTest {
   void onlyAHeartbeatThatWasSentAfterTheLogClosedFollowsAllTransfers() {
     findALoss(true);
     Heartbeats.Acknowledged early = new Heartbeats.Acknowledged(Heartbeat.NONE.next(0, 0), 1);
-    closing.mark(audit, early, closing.wantedLastHeartbeat());
+    closing.mark(audit, searches, early, closing.wantedLastHeartbeat());
     assertThat(snapshots).hasSize(1);
 
     close.run(1);
@@ -157,10 +201,9 @@ class ClosingTest {
     assertThat(snapshots).hasSize(1);
     FaultRecords deeds = FaultRecords.NONE;
     for (int second = 0; second < 5; second++) {
-      long headway = closing.headway(audit, searches);
       deeds = deeds.beat();
       close.keeper.learn(Facts.of(deeds));
-      assertThat(closing.headway(audit, searches)).isNotEqualTo(headway);
+      assertThat(closing.getsOn(audit, searches)).isTrue();
       run(1);
     }
     assertThat(ending).isNull();
@@ -210,7 +253,7 @@ class ClosingTest {
     close.lagWindows = 1000;
     run(1);
     assertThat(closing.wantedLastHeartbeat()).isEmpty();
-    closing.forgetLastHeartbeat();
+    closing.takeUp(audit);
     assertThat(closing.wantedLastHeartbeat()).hasValue(100);
   }
 
@@ -235,8 +278,10 @@ class ClosingTest {
     run(2);
     assertThat(snapshots).hasSize(1);
     assertThat(closing.logIsFinal()).isFalse();
-    assertGivesUp(MAX_PAUSE - 5, ReasonCode.CLOSING_INCOMPLETE);
-    assertThat(ending.reasons().get(0).text()).endsWith("waited for the intent log.");
+    assertGivesUp(MAX_PAUSE - 2, ReasonCode.CLOSING_INCOMPLETE);
+    assertThat(ending.reasons().get(0).text())
+        .endsWith(
+            "waited for the intent log. The open transfers of 1 streams could not be settled with the store.");
   }
 
   @Test
@@ -326,10 +371,9 @@ class ClosingTest {
     findALoss(true);
     close.handingIn = true;
     assertThat(run(15)).isEqualTo(15);
-    long headway = closing.headway(audit, searches);
     close.handingIn = false;
     run(0.2);
-    assertThat(closing.headway(audit, searches)).isNotEqualTo(headway);
+    assertThat(closing.getsOn(audit, searches)).isTrue();
     assertGivesUp(AT_ONCE);
   }
 
@@ -344,6 +388,7 @@ class ClosingTest {
   void noWorkerIsNamedWhileTheLogStaysOpen() {
     close.handingIn = true;
     close.openStreams = 1;
+    run(3.2);
     assertGivesUp(MAX_PAUSE, ReasonCode.CLOSING_INCOMPLETE);
     assertThat(ending.reasons().get(0).text()).doesNotContain("waited for a worker");
   }
@@ -386,8 +431,273 @@ class ClosingTest {
   @Test
   void aCloseThatOnlySeemsToMoveEndsToo() {
     close.lagWindows = 100_000;
-    moving = true;
-    assertGivesUp(10 * MAX_PAUSE, ReasonCode.CLOSING_INCOMPLETE);
+    work = done -> done.add("back and forth", 1 + now() / 200 % 2);
+
+    assertGivesUp(MAX_PAUSE, ReasonCode.CLOSING_INCOMPLETE);
+  }
+
+  @Test
+  void windowsAfterTheLastHeartbeatAreNoProgress() {
+    close.lagWindows = 100_000;
+    work = done -> done.through("history", close.heartbeat().ordinal());
+
+    assertGivesUp(MAX_PAUSE, ReasonCode.CLOSING_INCOMPLETE);
+  }
+
+  @Test
+  void aLongItemThatGetsOnIsWaitedFor() {
+    close.lagWindows = 100_000;
+    work = done -> done.add("pieces", Math.min(20, now() / 50_000));
+
+    assertThat(run(2000)).isEqualTo(1000 + MAX_PAUSE);
+  }
+
+  @Test
+  void theDeadlineHoldsThoughEachLeaderDoesTheSameWorkAgain() {
+    close.lagWindows = 100_000;
+    long[] ledSince = {0};
+    work =
+        done ->
+            done.add("pieces", (now() - ledSince[0]) / 1000)
+                .through("history", close.heartbeat().ordinal());
+
+    assertThat(runWithNewLeaders(() -> ledSince[0] = now())).isBetween(MAX_PAUSE, MAX_PAUSE + 10);
+    assertThat(ending.reasons()).extracting(Reason::code).contains(ReasonCode.CLOSING_INCOMPLETE);
+  }
+
+  @Test
+  void aNewLeaderHasTheTimeToDoALongItemAgain() {
+    close.lagWindows = 100_000;
+    work = done -> done.add("pieces", now() / 1000);
+    run(200);
+    replaceTheLeader();
+    work = done -> done.add("pieces", Math.min(300, now() / 1000 - 200));
+
+    assertThat(run(1000)).isEqualTo(300 + MAX_PAUSE);
+  }
+
+  @Test
+  void whatANewLeaderCannotDoGetsOnlyTheRestOfTheTime() {
+    close.lagWindows = 100_000;
+    run(40);
+    replaceTheLeader();
+
+    assertGivesUp(MAX_PAUSE - 39, ReasonCode.CLOSING_INCOMPLETE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 1", "6000, 0"})
+  void oneThatComesTooLateFirstLearnsTheReason(long lateMillis, int seconds) {
+    close.lagWindows = 100_000;
+    run(MAX_PAUSE);
+    RunClock later = close.keeper.facts().clock().waited(lateMillis, lateMillis, false);
+    close.keeper.learn(Facts.of(Phase.CLOSING, later));
+    replaceTheLeader();
+
+    assertGivesUp(seconds, ReasonCode.CLOSING_INCOMPLETE);
+  }
+
+  @Test
+  void aNewLeaderOfAFailedRunGetsItsOwnShortWait() {
+    findALoss(true);
+    hasSnapshots = false;
+    run(LOST_CAUSE - 1);
+    replaceTheLeader();
+
+    assertGivesUp(LOST_CAUSE + 1, ReasonCode.CLOSING_INCOMPLETE);
+  }
+
+  @Test
+  void aFurtherSnapshotIsWorthItsTime() {
+    close.lagWindows = 100_000;
+    run(20);
+    needsSnapshot = true;
+    run(0.2);
+    needsSnapshot = false;
+    work =
+        done ->
+            done.add("pieces", Math.min(100, done.window() > saved().horizon() ? now() / 1000 : 0));
+
+    assertThat(run(1000)).isBetween(80 + 39, 80 + 41);
+  }
+
+  @Test
+  void aCopyThatNeverServesASnapshotDoesNotKeepAFailedRunGoing() {
+    findALoss(true);
+    close.lagWindows = 100_000;
+    hasSnapshots = false;
+    needsSnapshot = true;
+
+    assertThat(run(1000)).isBetween(LOST_CAUSE, LOST_CAUSE + 1);
+  }
+
+  @Test
+  void aNewLeaderGoesOnToTheSameLastHeartbeat() {
+    close.lagWindows = 1000;
+    run(1);
+    inheritsTheLast = true;
+    replaceTheLeader();
+    close.lagWindows = 0;
+    run(5);
+
+    assertThat(ending).isEqualTo(Close.PASS);
+    assertThat(snapshots).hasSize(1);
+  }
+
+  @Test
+  void norDoesItCheckOneAgainThatHasBeenVerified() {
+    close.lastWord = new CompletableFuture<>();
+    run(2);
+    replaceTheLeader();
+    run(5);
+
+    assertThat(ending).isEqualTo(Close.PASS);
+    assertThat(snapshots).hasSize(1);
+  }
+
+  @Test
+  void butALeaderThatKnewOfNoCloseCannotHaveVerifiedIt() {
+    close.lagWindows = 1000;
+    run(1);
+    close.lagWindows = 0;
+    close.run(1);
+    replaceTheLeader();
+    run(5);
+
+    assertThat(ending).isEqualTo(Close.PASS);
+    assertThat(snapshots).hasSize(2);
+  }
+
+  @Test
+  void aVerifiedLastHeartbeatServesOnlyWithItsProgress() {
+    close.lagWindows = 1000;
+    run(1);
+    close.keeper.learn(Facts.of(new CloseWork(saved().last().asVerified(), Map.of())));
+    replaceTheLeader();
+    run(1);
+
+    assertThat(snapshots).hasSize(2);
+  }
+
+  static Stream<Named<Consumer<ClosingTest>>> laterEvents() {
+    return Stream.of(
+        Named.of("a transfer", it -> it.close.counts = new Counts(100, 1, 0, 0)),
+        Named.of("a fault", it -> it.close.keeper.learn(Facts.of(FaultRecords.NONE.beat()))),
+        Named.of("a fork", it -> it.findALoss(false)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("laterEvents")
+  void aSavedLastHeartbeatDoesNotServeAfter(Consumer<ClosingTest> event) {
+    close.lagWindows = 1000;
+    run(1);
+    event.accept(this);
+    inheritsTheLast = true;
+    replaceTheLeader();
+    run(4);
+
+    assertThat(snapshots.size()).isGreaterThan(1);
+  }
+
+  @Test
+  void aFaultThatTheSavedLastHeartbeatFollowedIsNotAwaitedAgain() {
+    close.lagWindows = 1000;
+    close.keeper.learn(Facts.of(FaultRecords.NONE.beat()));
+    run(4);
+    inheritsTheLast = true;
+    replaceTheLeader();
+    close.lagWindows = 0;
+
+    assertThat(run(5)).isZero();
+    assertThat(snapshots).hasSize(1);
+  }
+
+  @Test
+  void theFaultsOfAFailedRunAreNoProgress() {
+    findALoss(true);
+    hasSnapshots = false;
+    run(2);
+    close.keeper.learn(Facts.of(FaultRecords.NONE.beat()));
+
+    assertThat(closing.getsOn(audit, searches)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theWaitForASilentNodeIsNotBegunAgain(boolean isAWorker) {
+    close.workerUp = !isAWorker;
+    close.lastWord = isAWorker ? close.lastWord : new CompletableFuture<>();
+    run(3.6);
+    replaceTheLeader();
+
+    run(1.4);
+    assertThat(ending).isNull();
+    run(1);
+    assertThat(ending).isEqualTo(Close.PASS);
+  }
+
+  @Test
+  void aWorkerThatWasBusyGetsTheWholeWaitOfANewLeader() {
+    close.handingIn = true;
+    run(10);
+    close.workerUp = false;
+    replaceTheLeader();
+    run(0.8);
+    replaceTheLeader();
+
+    assertThat(run(10)).isEqualTo(4);
+    assertThat(ending).isEqualTo(Close.PASS);
+  }
+
+  @Test
+  void eachSettlementAndEachPartOfASearchOrABacklogIsProgress() {
+    close.openStreams = 1;
+    close.counts = new Counts(100, 100, 2, 0);
+    run(5);
+    assertThat(closing.getsOn(audit, searches)).isFalse();
+
+    close.counts = new Counts(100, 101, 1, 0);
+    close.run(0.2);
+    assertThat(closing.getsOn(audit, searches)).isTrue();
+
+    doAnswer(call -> call.<WorkDone>getArgument(0).add("searches", 1)).when(searches).tell(any());
+    assertThat(closing.getsOn(audit, searches)).isTrue();
+
+    AreaReading area =
+        new AreaReading("a", List.of(), 0, 0, 0, 300_000, 0, 0, 0, 0, 0, 0, 0, null, 1);
+    close.keeper.learn(Facts.of(new Reading(List.of(area), 0, 0)));
+    assertThat(closing.getsOn(audit, searches)).isTrue();
+  }
+
+  @Test
+  void noRoutineSnapshotDelaysTheLastOne() {
+    close.lagWindows = 1000;
+    acknowledge(closing.wantedLastHeartbeat());
+    assertThat(snapshotsRest).isTrue();
+
+    run(1);
+    assertThat(snapshotsRest).isFalse();
+
+    close.keeper.learn(Facts.of(FaultRecords.NONE.beat()));
+    run(1);
+    assertThat(snapshotsRest).isFalse();
+  }
+
+  @Test
+  void aFailedRunTakesNoneThatNoSearchNeeds() {
+    findALoss(true);
+    hasSnapshots = false;
+    close.openStreams = 1;
+    run(1);
+    assertThat(snapshotsRest).isFalse();
+
+    close.openStreams = 0;
+    run(1);
+    assertThat(snapshotsRest).isTrue();
+
+    idle = false;
+    run(0.2);
+    assertThat(snapshotsRest).isFalse();
   }
 
   @Test
@@ -417,11 +727,10 @@ class ClosingTest {
     close.lastWord = new CompletableFuture<>();
     close.lagWindows = 1000;
     run(1);
-    long headway = closing.headway(audit, searches);
     close.lagWindows = 0;
 
     assertThat(run(10)).isEqualTo(4);
-    assertThat(closing.headway(audit, searches)).isGreaterThan(headway);
+    assertThat(closing.stillMillis()).isBetween(3500L, 4500L);
     assertThat(ending).isEqualTo(Close.PASS);
   }
 

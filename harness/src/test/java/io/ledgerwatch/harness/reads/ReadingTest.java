@@ -7,6 +7,7 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState.Phase;
 import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.RunClock;
+import io.ledgerwatch.harness.facts.WorkDone;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -56,11 +57,15 @@ class ReadingTest {
 
   @ParameterizedTest
   @CsvSource({"1, 3", "2, 0", "9223372036854775807, 0"})
-  void onlyRowsThatAreReadOfAnOpenBacklogAreHeadway(long backlogs, long headway) {
+  void onlyRowsThatAreReadOfAnOpenBacklogAreProgress(long backlogs, long steps) {
     AreaReading area =
         new AreaReading("a", List.of(), 0, 0, 0, 300_000, 0, 0, 0, 0, 0, 0, 0, null, backlogs);
 
-    assertThat(ofAMinute(area).headway(Facts.NONE)).isEqualTo(headway);
+    WorkDone done = new WorkDone(0);
+
+    ofAMinute(area).tell(done);
+
+    assertThat(done.items()).isEqualTo(steps == 0 ? Map.of() : Map.of("backlog of area 0", steps));
   }
 
   @Test

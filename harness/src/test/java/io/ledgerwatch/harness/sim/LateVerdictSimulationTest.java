@@ -10,7 +10,6 @@ import io.ledgerwatch.harness.sim.schedule.RunSchedule;
 import io.ledgerwatch.harness.sim.schedule.Schedules;
 import io.ledgerwatch.harness.sim.store.Bug;
 import io.ledgerwatch.harness.sim.store.Plant;
-import io.ledgerwatch.testing.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -19,13 +18,11 @@ class LateVerdictSimulationTest {
   private static final long SECOND = 1000 * World.MILLISECOND;
 
   @Test
-  @KnownIssue(value = "each leader starts the search anew", failsWith = "the time to the report")
   void aLostCommitIsReportedInTimeThoughTheLeadAuditorKeepsDying() {
     Schedules.requireAllHold(2, Schedules.withNoMode(LeadersDie::new));
   }
 
   @Test
-  @KnownIssue(value = "it waits ten times max_pause", failsWith = "the run's length")
   void aCloseThatStandsStillEndsAfterMaxPause() {
     Schedules.requireAllHold(2, NoQuorum::new);
   }
