@@ -143,7 +143,7 @@ final class MemberRollbackRule {
         && !exhibit.wentBackLessFar().contains(copy);
   }
 
-  private static boolean isLapse(Map.Entry<Anomaly, Filing> entry) {
+  static boolean isLapse(Map.Entry<Anomaly, Filing> entry) {
     return entry.getValue().exhibit() instanceof MemberRollback lapse && !isAWrongRead(lapse);
   }
 }

@@ -39,13 +39,17 @@ final class VanishedRule {
   }
 
   /**
-   * The search of a window may come upon the same skip later, and then says more of it. Rewrites a
-   * list of anomalies with their filings. Its order makes no difference.
+   * The search of a window may come upon the same skip later, and then says more of it. So does the
+   * look at a member that went back. Rewrites a list of anomalies with their filings. Its order
+   * makes no difference.
    */
   static void apply(List<Map.Entry<Anomaly, Filing>> all) {
     List<Anomaly> skips =
         all.stream()
-            .filter(entry -> entry.getValue().exhibit() instanceof PlacementExhibit)
+            .filter(
+                entry ->
+                    entry.getValue().exhibit() instanceof PlacementExhibit
+                        || MemberRollbackRule.isLapse(entry))
             .map(Map.Entry::getKey)
             .toList();
     all.removeIf(

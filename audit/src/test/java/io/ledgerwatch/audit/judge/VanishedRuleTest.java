@@ -3,8 +3,10 @@ package io.ledgerwatch.audit.judge;
 import static io.ledgerwatch.audit.judge.Court.ruling;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.Finding;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.MemberRollback;
 import io.ledgerwatch.audit.exhibit.VanishedExhibit;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +47,31 @@ class VanishedRuleTest {
     VanishedRule.apply(all);
 
     assertThat(all).isEqualTo(stays ? List.of(skip, gone) : List.of(skip));
+  }
+
+  @Test
+  void itYieldsToTheRollbackOfAMemberToo() {
+    Map.Entry<Anomaly, Filing> gone = Court.entry(gone(Outcome.COMMITTED, true, 70, 50, 71));
+    Map.Entry<Anomaly, Filing> rollback =
+        Court.entry(
+            new MemberRollback(
+                "c",
+                90,
+                Court.transfer(Outcome.COMMITTED, 50),
+                50,
+                true,
+                Map.of("a", 71L, "c", 70L),
+                95,
+                null,
+                true,
+                new Finding.Lost(1, 5, true),
+                true,
+                false));
+    List<Map.Entry<Anomaly, Filing>> all = new ArrayList<>(List.of(rollback, gone));
+
+    VanishedRule.apply(all);
+
+    assertThat(all).containsExactly(rollback);
   }
 
   private static Exhibit gone(
