@@ -1,10 +1,10 @@
 package io.ledgerwatch.cli.hunt;
 
-import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.cli.launch.SavedRun;
 import io.ledgerwatch.cli.node.RunFolder;
 import io.ledgerwatch.cli.plan.Effect;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.StallLimit;
 import io.ledgerwatch.cli.plan.Topology;
 import io.ledgerwatch.cli.process.Jvm;
 import io.ledgerwatch.cli.process.Parent;
@@ -38,9 +38,6 @@ public record RunProcess(HeldFolder parent, String name, Plan plan) {
   private static final String MAIN_CLASS = "io.ledgerwatch.cli.Main";
 
   private static final String REFUSAL = "ledgerwatch: ";
-
-  /** Beyond the plan's own times: start-up on a busy machine, and the promised time to name. */
-  private static final Duration GRACE = Duration.ofMinutes(8);
 
   /** How long a run that is told to stop gets to end its processes. */
   private static final Duration STOPPING = Duration.ofSeconds(30);
@@ -103,13 +100,7 @@ public record RunProcess(HeldFolder parent, String name, Plan plan) {
     Thread stopWithUs = new Thread(() -> stop(process));
     try {
       Runtime.getRuntime().addShutdownHook(stopWithUs);
-      Duration limit =
-          GRACE
-              .plus(plan.duration().multipliedBy(2))
-              .plus(plan.pass().maxPause())
-              .plus(plan.harness().auditDelay())
-              .plus(CheckQuery.timeFor(plan.checks()))
-              .plus(waits());
+      Duration limit = StallLimit.of(plan).plus(plan.duration().multipliedBy(2)).plus(waits());
       status.get(limit.toSeconds(), TimeUnit.SECONDS);
     } catch (ExecutionException | TimeoutException hung) {
       // It is stopped now, and its report says how far it came.

@@ -2,11 +2,11 @@ package io.ledgerwatch.cli.launch;
 
 import static io.ledgerwatch.harness.RunSpec.FLEET_START_UP;
 
-import io.ledgerwatch.api.CheckQuery;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
 import io.ledgerwatch.cli.plan.Plan;
+import io.ledgerwatch.cli.plan.StallLimit;
 import io.ledgerwatch.report.Words;
 import java.time.Duration;
 import java.util.List;
@@ -49,13 +49,7 @@ final class Watchdog {
     recent = recent(pollPeriod);
     silenceUnderLoad = maxPause.plus(recent);
     silenceLimit = maxPause.plus(plan.fleet() == null || loadBegan ? START_UP : FLEET_START_UP);
-    long slowestFill = plan.bank().accounts() / plan.store().traits().speed().slowestFill();
-    stallLimit =
-        maxPause
-            .plus(FLEET_START_UP)
-            .plus(plan.harness().auditDelay())
-            .plusSeconds(slowestFill)
-            .plus(CheckQuery.timeFor(plan.checks()));
+    stallLimit = StallLimit.of(plan);
     workingAtNanos = nowNanos;
     movedAtNanos = nowNanos;
   }
