@@ -1,0 +1,12 @@
+# Where the time goes outside the load, and while a third is cut off
+
+[The earlier tables](where-the-time-goes.md) end with the release before this one.
+
+## The questions for the first visit, written before it
+
+The fixes since 0.6.0 changed the leader, the frames and the workers' reads, and none of them has run on a fleet. One machine cannot carry 1,500,000 transfers a second beside 99 auditors, and starts no 300 launchers at once. 300 one-core machines are the fewest that a plan sizes for that rate.
+
+1. In the main job, and at `"max"` with 200,000,000 accounts, which steps of the opening and of the end take the time, and who waits for whom?
+2. While a third of the harness and the leader are cut off at `"max"`, which stage of the audit lowers the grant, second by second?
+3. What does a failed run's close wait for at that rate?
+4. What do the commit nodes and the workers compute, by a profile?
