@@ -10,3 +10,12 @@ The fixes since 0.6.0 changed the leader, the frames and the workers' reads, and
 2. While a third of the harness and the leader are cut off at `"max"`, which stage of the audit lowers the grant, second by second?
 3. What does a failed run's close wait for at that rate?
 4. What do the commit nodes and the workers compute, by a profile?
+
+## The questions for the second visit, written before it
+
+The hosts now meet and part by word, readers have substitutes, the close is finite, and a carrier may have three questions open. Each cause was shown on one machine or in the simulation, but only the same 300 machines give the figures.
+
+1. What is left outside the load, in the main job and at `"max"`?
+2. Does the rate hold under the cut, and how long does a copy go unread?
+3. What do the open questions gain by themselves, and what does a shorter queue of the workers gain?
+4. With the machines' own network cut, how soon is a bug proven first, and how soon has every host ended?
