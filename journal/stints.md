@@ -58,7 +58,7 @@ That build lacked three later changes: a worker's look at its own replies before
 
 Worker nodes were killed or cut off 60 times. By the old rule that makes up to 12,400 streams. The run ended with 1,400, and none had retired: one node's workers had two each, and the other's five.
 So three faults did leave new streams, though older ones should have rested. The likely cause is that one log node was away and another had only just restarted, and so offered nothing. `FurtherStreamsTest` shows that case; the run's logs do not say.
-The guess that the number of streams would have a bound was therefore wrong, and it grows about twenty times more slowly. A worker could wait for the restarted node, which takes up to 4 s. That was not tried.
+The guess that the number of streams would have a bound was therefore wrong, and it grows about twenty times more slowly. A worker [now waits](bugs/memory-grew-under-faults.md) for the restarted node.
 
 An eight-minute trial on four cores, shared with a build, had its folder on the disk. It was short of load, with 21.5 of the 23.7 million transfers that it needed, as workers waited for the log. So the hour ran in memory.
 

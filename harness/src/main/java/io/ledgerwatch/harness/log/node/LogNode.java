@@ -128,7 +128,9 @@ public final class LogNode {
     // A grant that the disk refused is not among the holdings, yet it cannot be made again.
     int lastGranted = Streams.epoch(granted.getOrDefault(worker, 0L));
     reply.unsigned(Math.max(holdings.highestEpoch(worker), lastGranted));
-    reply.flag(catchUp.willSoonKnowSeals());
+    reply.flag(
+        catchUp.willSoonKnowSeals()
+            && holdings.of(worker).stream().anyMatch(replica -> replica.view.closed()));
     List<Resting> resting = new ArrayList<>();
     for (Replica replica : holdings.of(worker)) {
       // Until it has heard its peers, the node may have forgotten that it granted the next stint.

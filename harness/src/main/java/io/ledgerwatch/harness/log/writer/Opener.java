@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Gets a stream from two nodes of one group: one that rests, or else an id that was never used. */
 final class Opener {
@@ -54,7 +55,7 @@ final class Opener {
   /**
    * One node's answer.
    *
-   * @param early whether it has only just started, and will tell in a moment which streams rest
+   * @param early whether it has only just started, and will soon tell if a closed stream rests
    */
   record Offer(
       long incarnation,
@@ -108,9 +109,13 @@ final class Opener {
                     in.flag(),
                     Codec.list(in, Resting::read)));
     loop.when(
-        new Poll(network, loop).ask(spec.logGroups().get(group), question, Opener::enough),
+        new Poll(network, loop)
+            .ask(
+                spec.logGroups().get(group),
+                question,
+                some -> enough(some) && backers(some, busy) != 1),
         (offers, never) -> {
-          if (enough(offers) && isTooEarly(offers)) {
+          if (enough(offers) && isTooEarly(offers, busy)) {
             loop.schedule(ASK_AGAIN, () -> open(worker, ids, group, done));
           } else if (enough(offers)) {
             new Resumer(
@@ -123,12 +128,23 @@ final class Opener {
   }
 
   /**
-   * Whether a stream rests on one node, and the second that it needs is about to say so. A new
-   * stream would add its slots to the store for good.
+   * The most nodes that offer any one stream. Two are needed, and they are worth a wait, since a
+   * new stream would add its slots to the store for good.
    */
-  private static boolean isTooEarly(Map<String, Offer> offers) {
-    return offers.values().stream().anyMatch(Offer::early)
-        && offers.values().stream().filter(offer -> !offer.resting().isEmpty()).count() == 1;
+  private static long backers(Map<String, Offer> offers, Set<Long> busy) {
+    return offers.values().stream()
+        .flatMap(offer -> offer.resting().stream())
+        .filter(one -> !busy.contains(one.opening().stream()))
+        .collect(Collectors.groupingBy(one -> one.opening().stintId(), Collectors.counting()))
+        .values()
+        .stream()
+        .reduce(0L, Math::max);
+  }
+
+  /** Whether the nodes that have just started may yet make up the two. */
+  private static boolean isTooEarly(Map<String, Offer> offers, Set<Long> busy) {
+    long backers = backers(offers, busy);
+    return backers < 2 && backers + offers.values().stream().filter(Offer::early).count() >= 2;
   }
 
   /** Two wiped nodes may both have forgotten an id that they granted. */
