@@ -13,7 +13,7 @@ Two runs were weighed, at 30,000 transfers a second on four busy cores: nine min
 | The room of a stream's last block | By reading. Each block handed its buffer on, so a stream kept the size of the largest piece that it had ever caught up with, even at rest. | Room of over four times the need is given up. |
 | Outside the heap | A storage node had 17 MB of code, 16 of classes and 13 of buffers. | Unchanged. |
 
-No class of object was seen to grow on a commit node or a worker node. The launcher keeps a sample for each second or so of the report's plots.
+No class of object was seen to grow on a commit node or a worker node. The launcher's heap stayed between 14 and 16 MB.
 
 Resident memory follows the highest live heap so far, times 1.7, because the collector keeps that much free and seldom gives pages back. So it rises for a while even when nothing leaks.
 

@@ -70,6 +70,9 @@ public final class LossExaminer implements Examiner {
   private static final int MOST_OVERDUE_STREAMS = 16;
   private static final Duration IN_PART = Duration.ofSeconds(30);
 
+  /** The close has mostly counted a loss by then, and a second count would hold it up. */
+  private static final Duration COUNT_WAIT = Duration.ofSeconds(15);
+
   /** The time that the ledger check gets to find the stream that a worker has hinted at. */
   private static final long HINT_NANOS = Duration.ofSeconds(15).toNanos();
 
@@ -112,6 +115,9 @@ public final class LossExaminer implements Examiner {
 
   /** How many looks are still to go only to the transfers that an earlier leader found overdue. */
   private int quickLooks;
+
+  /** Whether a look has gone to every slot since a loss was filed. */
+  private boolean hasReadAllSlots;
 
   private boolean counted;
   private boolean spreading;
@@ -279,8 +285,9 @@ public final class LossExaminer implements Examiner {
 
   /**
    * While the log is open, a large table of slots is read only for the streams that have overdue
-   * transfers, unless nothing has shown in time what is wrong. The count then waits for the close.
-   * A leader that has inherited such transfers begins with them too, as it may not last long.
+   * transfers, unless nothing has shown in time what is wrong. All slots are counted once the log
+   * has closed, and also once before that if it stays open for long. A leader that has inherited
+   * such transfers begins with them too, as it may not last long.
    */
   private CompletableFuture<Void> examine(
       List<Look> current, List<Look> looks, LossExhibit.@Nullable Fork fork, Instant since) {
@@ -294,6 +301,7 @@ public final class LossExaminer implements Examiner {
         || fork != null
         || due.known().logClosed()
         || !(quick || (hasManySlots() && mayWaitForTheClose(due, since)))) {
+      hasReadAllSlots |= due != null && keeper.facts().loss().isPresent();
       return auditors
           .patience()
           .some(loop, SLOTS_LIMIT, current, member -> rings(member, KeyRange.table(Keys.RECEIPTS)))
@@ -325,10 +333,15 @@ public final class LossExaminer implements Examiner {
   }
 
   private boolean mayWaitForTheClose(Due due, Instant since) {
-    return !keeper.facts().filings().isEmpty()
-        || (due.known().contradicted()
-            ? keeper.now().isBefore(since.plus(IN_PART))
-            : loop.nanoTime() - wokenAt < HINT_NANOS);
+    Facts facts = keeper.facts();
+    if (facts.filings().isEmpty()) {
+      return due.known().contradicted()
+          ? keeper.now().isBefore(since.plus(IN_PART))
+          : loop.nanoTime() - wokenAt < HINT_NANOS;
+    }
+    return hasReadAllSlots
+        || facts.loss().isEmpty()
+        || keeper.now().isBefore(facts.filings().get(0).namedAt().plus(COUNT_WAIT));
   }
 
   private CompletableFuture<Void> fileOverdue(

@@ -45,7 +45,6 @@ public final class OffChain implements Examiner {
   private static final long NO_HISTORY_YET_NANOS = Duration.ofSeconds(20).toNanos();
 
   private static final int MISSED_WINDOWS = 8;
-  private static final long MOST_LISTED = 5_000_000;
   private static final long STUCK_MILLIS = 3000;
 
   private final CopySource source;
@@ -285,12 +284,17 @@ public final class OffChain implements Examiner {
   }
 
   private boolean maySplit() {
-    return someLackAWrite() && !(isTooMuchToList() && allGoOn());
+    return someLackAWrite() && (!isTooMuchToList() || !allGoOn() || oneKeepsALoss());
+  }
+
+  /** The run may end before that member has fallen far behind, and the others would be blamed. */
+  private boolean oneKeepsALoss() {
+    return source.writers().stream().anyMatch(source::mayKeepALoss);
   }
 
   /** A look goes through every unverified transfer, on the leader. */
   private boolean isTooMuchToList() {
-    return source.unverified() > MOST_LISTED;
+    return source.unverified() > source.auditors().room().listed();
   }
 
   /** Whether every copy shows about the same heartbeats, and none of those has been lost. */

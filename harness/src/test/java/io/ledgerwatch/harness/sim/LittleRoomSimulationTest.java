@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.capture.AuditorRoom;
 import io.ledgerwatch.harness.sim.engine.Broken;
 import io.ledgerwatch.harness.sim.engine.SimNode;
 import io.ledgerwatch.harness.sim.engine.Specs;
+import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.harness.sim.schedule.BugSchedule;
 import io.ledgerwatch.harness.sim.schedule.LossSchedule;
 import io.ledgerwatch.harness.sim.schedule.OffChainSchedule;
@@ -56,8 +58,36 @@ class LittleRoomSimulationTest {
   }
 
   @Test
+  void aSplitIsSoughtAtOnceAmongTooManyTransfersToList() {
+    AuditorRoom room = new AuditorRoom(ANY, ANY, ANY, ANY, ANY, ANY, -1);
+
+    assertThat(
+            Schedules.requireAllHold(
+                3,
+                with(
+                    room,
+                    plain(
+                        seed ->
+                            new OffChainSchedule(
+                                seed, OffChainSchedule.Fate.SPLITS, Duration.ZERO)))))
+        .containsKey("split named soon")
+        .doesNotContainKey("split named late");
+  }
+
+  @Test
+  void aLossAmongManySlotsIsCountedThoughTheLogCannotClose() {
+    AuditorRoom room = new AuditorRoom(ANY, ANY, ANY, ANY, ANY, 0);
+
+    Schedules.requireAllHold(1, with(room, plain(LogStaysOpen::new)));
+  }
+
+  @Test
   void theCloseAfterAFindingWaitsForASearchThatIsAtWork() {
     Schedules.requireAllHold(2, Schedules.withNoMode(LongSearches::new));
+  }
+
+  private static LongFunction<RunSchedule> plain(LongFunction<RunSchedule> schedules) {
+    return seed -> (RunSchedule) Schedules.withNoMode(schedules).apply(seed);
   }
 
   private static RunSchedule splitLongAfterTheProgress(long seed) {
@@ -94,6 +124,54 @@ class LittleRoomSimulationTest {
     @Override
     public void plan() {
       underLoad(2000, 5000, () -> arm(new Plant(Bug.LOST_ACKED_COMMIT, null, 1)));
+    }
+  }
+
+  /** More streams lose commits than one look reads, and then the log loses its quorum. */
+  private static final class LogStaysOpen extends BugSchedule {
+    private static final int STRIKES = 60;
+    private static final long SECOND = 1000 * World.MILLISECOND;
+
+    private final Plant plant = new Plant(Bug.LOST_ACKED_COMMIT, null, STRIKES);
+    private long counted;
+
+    LogStaysOpen(long seed) {
+      super(
+          seed,
+          drawn -> Specs.large(Specs.of(new Bank(seed, 4000, 400_000, 0, 5), 64, 1000, 2, 1, 3)));
+      reading = false;
+    }
+
+    @Override
+    public void plan() {
+      underLoad(
+          1000,
+          1001,
+          () -> {
+            arm(plant);
+            afterTheLastStrike();
+          });
+    }
+
+    private void afterTheLastStrike() {
+      if (plant.struck().size() < STRIKES) {
+        world.after(SECOND / 20, this::afterTheLastStrike);
+        return;
+      }
+      world.after(
+          SECOND / 5,
+          () ->
+              spec.logGroups().get(0).stream()
+                  .limit(2)
+                  .forEach(node -> faults.pause(node, 32 * SECOND)));
+      world.after(
+          30 * SECOND,
+          () -> counted = state(leader().orElseThrow()).findings().get(0).lost().transfers());
+    }
+
+    @Override
+    public void judge(RunState report) {
+      assertThat(counted).as("the count after 30 s").isEqualTo(STRIKES);
     }
   }
 

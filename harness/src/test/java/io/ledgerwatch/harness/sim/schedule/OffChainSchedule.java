@@ -41,11 +41,15 @@ public final class OffChainSchedule extends RunSchedule {
   private static final String LABEL = "103-1-1";
   private static final long FOR_GOOD = Long.MAX_VALUE / 4;
 
+  /** After so long, a copy's lag alone has the audit look for a split. */
+  private static final long FAR_BEHIND_MILLIS = 8000;
+
   private final Fate fate;
   private final String name;
   private final Outcast outcast;
   private final long account = world.random().nextLong(spec.bank().accounts() - 1);
   private boolean struck;
+  private long struckAtMillis;
   private long wrongCommit;
 
   /** How much longer than a moment a deposed copy goes on taking writes. */
@@ -107,6 +111,7 @@ public final class OffChainSchedule extends RunSchedule {
         () -> {
           faults.tell(name + " " + fate, 0);
           struck = true;
+          struckAtMillis = wallNanos() / World.MILLISECOND;
           strike();
         });
   }
@@ -261,6 +266,8 @@ public final class OffChainSchedule extends RunSchedule {
     world.mark(tied ? "both sides named" : "one side named");
     if (!told.isEmpty() && !hasLostReplies()) {
       requireCommit(entry, told.get(0).getKey(), report);
+      boolean soon = entry.namedAt().toEpochMilli() - struckAtMillis < FAR_BEHIND_MILLIS;
+      world.mark(soon ? "split named soon" : "split named late");
       boolean counted =
           entry.lost().exact()
               ? entry.lost().transfers() == told.size()
