@@ -7,7 +7,7 @@ Continuous integration has refused three submissions. Each refusal came from a t
 | `PromisesIT` | A bug of the product, which showed only when the audit was behind: [a loss blamed no copy](bugs/follower-taken-for-a-side.md). | We mended the product. The test also has the three lanes that its three runs need. |
 | `BundledIngredientsIT` | It ended a run after a number of commits, and then required that every ingredient had worked. The product also [lost the last counts](bugs/last-counts-never-saved.md). Another of its tests hoped that a timed kill would meet a prepared transfer. | The load now ends once every count is positive, in `IngredientsIT` too. The other test stops the replicas until the source's process list shows an `XA PREPARE` waiting, and kills the worker then. |
 | `JournalRunsIT` | MariaDB 10.11.19 aborted after the planned kill, with `tail.trx_no <= last_trx_no`. | That test now runs MariaDB with no purge. Its runs of 3 s now end by their count of commits. |
-| `RemoteIT` | A race in etcd, by which a new watch can leave out earlier values, [reached the Go example's lists](bugs/go-example-lost-earlier-values.md). | We mended the example. The test is unchanged. |
+| `RemoteIT` | A race in etcd, by which a new watch can leave out earlier values, [reached the Go example's lists](bugs/go-example-lost-earlier-values.md). | We mended the example. Repeating the test on starved cores then showed that [a watch for each call could swamp etcd](bugs/go-example-swamped-etcd.md), which we mended too. The test is unchanged. |
 
 ## MariaDB's abort
 

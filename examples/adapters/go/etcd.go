@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand"
 	"net/http"
-	"time"
 )
 
 // maxOperations is etcd's default limit on one transaction.
@@ -57,7 +56,7 @@ func (r *request) post(ctx context.Context, endpoint, path string, body any) (*h
 }
 
 func (r *request) ask(endpoint, path string, body any) (a answer, err error) {
-	ctx, cancel := context.WithTimeout(r.ctx, 2*time.Second)
+	ctx, cancel := context.WithTimeout(r.ctx, r.patience)
 	defer cancel()
 	response, err := r.post(ctx, endpoint, path, body)
 	if err != nil {

@@ -30,7 +30,8 @@ type request struct {
 	Keys, Ends, Stamps, Listen, Dial               []int64
 	Values                                         []*string
 
-	ctx context.Context // Ends when Ledgerwatch stops waiting.
+	ctx      context.Context // Ends when Ledgerwatch stops waiting.
+	patience time.Duration   // For each answer of the store.
 }
 
 type object = map[string]any
@@ -53,7 +54,7 @@ func serve(call func(*request) (object, error)) http.HandlerFunc {
 			w.WriteHeader(http.StatusUnauthorized)
 			return
 		}
-		r := request{ctx: in.Context()}
+		r := request{ctx: in.Context(), patience: 2 * time.Second}
 		if err := json.NewDecoder(in.Body).Decode(&r); err != nil {
 			w.WriteHeader(http.StatusBadRequest)
 			return

@@ -1,18 +1,12 @@
 package main
 
 import (
-	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"time"
 )
 
 // outOfRange is gRPC's code for a revision that is compacted, or in the future.
 const outOfRange = 11
-
-// maxChanges is about how many changes one reply lists, so that it comes in time.
-const maxChanges = 2048
 
 func (r *request) revision() (int64, error) {
 	a, err := r.ask(r.member(), "kv/range", object{"key": r.name(0), "serializable": true})
@@ -80,62 +74,4 @@ func scan(r *request) (object, error) {
 		values[i] = string(found.Value)
 	}
 	return object{"keys": keys, "values": values, "more": a.More}, nil
-}
-
-// changes watches all tables, whatever keys are asked for: only an event at or after the last
-// revision, such as a heartbeat, shows that nothing before it is still to come.
-func changes(r *request) (object, error) {
-	if err := r.reached(r.Through); err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(r.ctx, 2*time.Second)
-	defer cancel()
-	watch := r.tables()
-	watch["start_revision"] = r.After + 1
-	response, err := r.post(ctx, r.member(), "watch", object{"create_request": watch})
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	positions, keys, after, through := []int64{}, []int64{}, []*string{}, r.Through
-	stream := json.NewDecoder(response.Body)
-	for seen := r.After; seen < through; {
-		var message struct {
-			Result struct {
-				Compacted int64 `json:"compact_revision,string"`
-				Events    []struct {
-					Type string
-					Kv   *row
-				}
-			}
-		}
-		if stream.Decode(&message) != nil {
-			return nil, failure{"not-yet", fmt.Sprint("the watch reached only revision ", seen)}
-		}
-		if message.Result.Compacted > 0 {
-			return nil, failure{"collected", fmt.Sprint("compacted at ", message.Result.Compacted)}
-		}
-		for _, event := range message.Result.Events {
-			key, err := r.key(event.Kv.Key)
-			if err != nil {
-				return nil, err
-			}
-			seen = event.Kv.ModRevision
-			if event.Type == "DELETE" {
-				event.Kv = nil
-			}
-			if seen <= through && key >= r.From && key < r.To {
-				positions, keys, after = append(positions, seen), append(keys, key), append(after, text(event.Kv))
-				if len(keys) == maxChanges {
-					through = seen // etcd never splits a revision between messages.
-				}
-			}
-		}
-	}
-	cancel()
-	// A watch's own prev_kv will not do. etcd leaves it out, with no error, if it has been compacted,
-	// and from events that are found before the new watch's options have been noted.
-	before, err := r.get(r.member(), keys, func(i int) int64 { return positions[i] - 1 }, true)
-	return object{"positions": positions, "keys": keys, "before": texts(before), "after": after,
-		"through": through}, collected(err)
 }
