@@ -38,9 +38,9 @@ final class DialectProbe {
 
   private void tryKeys(Connection connection) throws SQLException {
     for (String key : List.of("session", "read_session", "write_session")) {
-      tryKey(connection, key, dialect().statements(key));
+      tryKey(connection, key, Sessions.settings(dialect(), key, true));
     }
-    for (String key : List.of("identity", "life", "writable")) {
+    for (String key : List.of("backend", "identity", "life", "writable")) {
       tryKey(connection, key, List.of(dialect().text(key)));
     }
     if (dialect().text("writable").isEmpty()

@@ -124,7 +124,7 @@ record DialectTrial(JdbcServer writer, JournalTables tables, Journal runs, boole
   /** Does what a transfer does, while another session tries to change the locked account. */
   private boolean losesAnUpdate(Connection holder) throws SQLException {
     String update = "UPDATE " + tables.name(SqlTable.ACCOUNT) + " SET balance = ? WHERE id = 0";
-    holder.setAutoCommit(false);
+    writer.begin(writer.transfers(), holder);
     tables.lockAccount(holder, 0);
     try (Pool rivals = new Pool("rival", 1, JdbcServer.USUAL)) {
       CompletableFuture<Boolean> rival =

@@ -6,7 +6,9 @@ import io.ledgerwatch.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ final class JdbcServer implements AutoCloseable {
   private final String guardedCommit;
   private final Connections.Opener opener;
   private final boolean balances;
+  private final IdentityHashMap<Connections, Sessions> sessions = new IdentityHashMap<>();
   private final Connections reads;
   private final Connections bookkeeping;
   private final Connections transfers;
@@ -112,6 +115,16 @@ final class JdbcServer implements AutoCloseable {
     inTransaction(bookkeeping, SLOW, step.asWork(), Connection::commit);
   }
 
+  /** Begins a transaction on a connection that one of this server's sets has lent. */
+  void begin(Connections lender, Connection connection) throws SQLException {
+    Objects.requireNonNull(sessions.get(lender)).begin(connection);
+  }
+
+  /** Sees to it that a snapshot's transaction has the settings of a reader. */
+  void settle(Connection snapshot) throws SQLException {
+    Objects.requireNonNull(sessions.get(reads)).settle(snapshot);
+  }
+
   /** Commits what has been written, unless the server is read-only, whatever the login may do. */
   void commit(Connection connection) throws SQLException {
     if (guardedCommit.isEmpty()) {
@@ -132,7 +145,7 @@ final class JdbcServer implements AutoCloseable {
     boolean sound = false;
     try {
       limit(connection, silence);
-      connection.setAutoCommit(false);
+      begin(connections, connection);
       T result = work.on(connection);
       commit.on(connection);
       limit(connection, USUAL);
@@ -227,17 +240,17 @@ final class JdbcServer implements AutoCloseable {
             .filter(query -> !query.isEmpty())
             .findFirst()
             .orElse("");
-    return new Connections(endpoint, who, () -> open(isolation, sessionKeys));
+    Sessions theirs = new Sessions(dialect, isolation, sessionKeys);
+    Connections connections = new Connections(endpoint, who, () -> open(theirs));
+    sessions.put(connections, theirs);
+    return connections;
   }
 
-  private Connection open(int isolation, String... sessionKeys) throws SQLException {
+  private Connection open(Sessions its) throws SQLException {
     Connection connection = opener.open();
     try {
       limit(connection, USUAL);
-      connection.setTransactionIsolation(isolation);
-      for (String key : sessionKeys) {
-        execute(connection, key);
-      }
+      its.setUp(connection);
       return connection;
     } catch (SQLException e) {
       Connections.discard(connection);
@@ -245,17 +258,7 @@ final class JdbcServer implements AutoCloseable {
     }
   }
 
-  private void execute(Connection connection, String key) throws SQLException {
-    try {
-      for (String statement : dialect.statements(key)) {
-        Sql.execute(connection, statement);
-      }
-    } catch (SQLException e) {
-      throw inKey(key, e);
-    }
-  }
-
-  private static SQLException inKey(String key, SQLException e) {
+  static SQLException inKey(String key, SQLException e) {
     return new SQLException(
         e.getMessage() + " (in the dialect's key " + key + ")",
         e.getSQLState(),

@@ -119,11 +119,7 @@ final class JdbcStore extends SqlStore<JdbcStore.Copy> {
         .map(
             name ->
                 new OwnTotal(
-                    name,
-                    unwanted ->
-                        copy(name)
-                            .snapshots
-                            .call(() -> copy(name).server.call(OwnTotal.LIMIT, this::total))))
+                    name, unwanted -> copy(name).snapshots.call(() -> total(copy(name).server))))
         .toList();
   }
 
@@ -142,7 +138,18 @@ final class JdbcStore extends SqlStore<JdbcStore.Copy> {
         new Reads(cluster.access().snapshots()),
         connection -> {
           JdbcServer.limit(connection, JdbcServer.USUAL);
+          server.settle(connection); // This is asked again once the snapshot has begun.
           return kind.downstream() ? kind.atomic() : !server.isWritable(connection);
+        });
+  }
+
+  private OwnTotal.Answer total(JdbcServer server) {
+    return server.call(
+        OwnTotal.LIMIT,
+        connection -> {
+          cluster.access().snapshots().beginSnapshot(connection);
+          server.settle(connection);
+          return total(connection);
         });
   }
 
@@ -151,7 +158,6 @@ final class JdbcStore extends SqlStore<JdbcStore.Copy> {
     String query =
         "SELECT accounts, total, (SELECT body FROM %s WHERE id = 0) FROM (SELECT count(*) AS accounts, sum(balance) AS total FROM %s) sums"
             .formatted(tables.name(SqlTable.MARKER), tables.name(SqlTable.ACCOUNT));
-    cluster.access().snapshots().beginSnapshot(connection);
     return Sql.list(
             connection,
             row ->

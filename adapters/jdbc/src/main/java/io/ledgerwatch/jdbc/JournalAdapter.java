@@ -118,7 +118,6 @@ public abstract class JournalAdapter implements StoreAdapter {
   @Override
   public List<String> claim(StoreSettings settings, Needs needs) {
     Access given = access(settings);
-    new KeptSessions(given).require(settings.endpoints());
     // That trial commits an account, which a follower would take for the run's.
     boolean countsOnLocks =
         settings.style() == Style.LOCKING && !given.options().flag(JournalOptions.FOLLOWED);

@@ -212,7 +212,7 @@ final class JournalWriter implements SqlWriter {
     boolean committed = false;
     boolean fit = true;
     try {
-      connection.setAutoCommit(false);
+      server.begin(connections, connection);
       if (statements.on(connection)) {
         answer.accept(Commits.Status.UNKNOWN);
         commitOn(server, connection, answer);

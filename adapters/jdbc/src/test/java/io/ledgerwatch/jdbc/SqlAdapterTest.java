@@ -40,7 +40,7 @@ class SqlAdapterTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "snapshot = BEGIN | the key snapshot is unknown; there are: begin_snapshot",
+        "snapshot = BEGIN | the key snapshot is unknown; there are: backend, begin_snapshot",
         "extends = db2    | extends must be one of",
         "limit =          | the key limit may not be empty",
         "url = C:\\users   | store.options.dialect: write each backslash twice",

@@ -175,7 +175,8 @@ final class CommitRoute implements AutoCloseable {
     if (via != Via.POOLER) {
       group.forEach(transaction -> answers.sentTo(transaction, index));
     }
-    Optional<String> isolation = Optional.of(options.isolation()).filter(any -> via != Via.OWN);
+    boolean lacksSettings = via != Via.OWN || (primary.isPooled() && options.waitsForEach());
+    Optional<String> isolation = Optional.of(options.isolation()).filter(any -> lacksSettings);
     int at = 0;
     while (at < group.size() && System.nanoTime() - deadline < 0) {
       RoundTrip trip =

@@ -98,7 +98,6 @@ final class Filler implements AutoCloseable {
             FILLERS,
             connection -> {
               PostgresServer.limit(connection, PostgresServer.USUAL);
-              Sql.execute(connection, TriggerJournal.FILLING);
               long at = Position.on(connection).newest();
               if (table == SqlTable.ACCOUNT && layout.columns().setup().isPresent()) {
                 if (open(connection, layout, first, last, Long.parseLong(value))) {
@@ -106,14 +105,22 @@ final class Filler implements AutoCloseable {
                 }
                 return;
               }
+              begin(connection);
               boolean copied =
                   table == SqlTable.ACCOUNT
                       && Sql.text(connection, any, first, last).isEmpty()
                       && copy(connection, into, first, last, Long.parseLong(value));
-              if (copied || Sql.update(connection, insert, first, last, value) > 0) {
+              boolean added = copied || Sql.update(connection, insert, first, last, value) > 0;
+              Sql.execute(connection, "COMMIT");
+              if (added) {
                 unfilledAt.accumulateAndGet(at, Math::max);
               }
             });
+  }
+
+  private static void begin(Connection connection) throws SQLException {
+    Sql.execute(
+        connection, PostgresServer.begin(connection, "READ COMMITTED") + TriggerJournal.FILLING);
   }
 
   /** A setup's triggers must fire once for each account, and may make the fillers take turns. */
@@ -121,7 +128,8 @@ final class Filler implements AutoCloseable {
       Connection connection, SchemaNames layout, long first, long last, long balance)
       throws SQLException {
     PostgresServer.limit(connection, PostgresServer.SLOW);
-    Sql.execute(connection, "BEGIN; SET LOCAL lock_timeout = 0");
+    begin(connection);
+    Sql.execute(connection, "SET LOCAL lock_timeout = 0");
     boolean opened = new LedgerCalls(layout).open(connection, first, last, balance);
     Sql.execute(connection, "COMMIT");
     return opened;
@@ -145,6 +153,8 @@ final class Filler implements AutoCloseable {
       if (!NOT_BY_COPY.contains(String.valueOf(e.getSQLState()))) {
         throw e;
       }
+      Sql.execute(connection, "ROLLBACK");
+      begin(connection);
       return false;
     }
   }

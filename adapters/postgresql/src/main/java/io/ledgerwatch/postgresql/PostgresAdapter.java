@@ -20,7 +20,6 @@ import io.ledgerwatch.api.kit.Pool;
 import io.ledgerwatch.jdbc.EndpointSurvey;
 import io.ledgerwatch.jdbc.JournalOptions;
 import io.ledgerwatch.jdbc.JournalStore;
-import io.ledgerwatch.jdbc.KeptSessions;
 import io.ledgerwatch.postgresql.client.Lsn;
 import io.ledgerwatch.postgresql.client.Members;
 import io.ledgerwatch.postgresql.client.Position;
@@ -213,7 +212,7 @@ public final class PostgresAdapter implements StoreAdapter {
   @Override
   public List<String> claim(StoreSettings settings, Needs needs) {
     if (!settings.owned() && PostgresOptions.of(settings.options()).keepsJournal()) {
-      new KeptSessions(TriggerJournal.access(settings)).require(settings.endpoints());
+      KeptSessions.require(settings);
     }
     try (SchemaClaim claim = new SchemaClaim(settings)) {
       return claim.take(needs);

@@ -18,6 +18,7 @@ import io.ledgerwatch.api.StoreSettings;
 import io.ledgerwatch.api.Style;
 import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Ports;
+import io.ledgerwatch.jdbc.SqlAdapter;
 import io.ledgerwatch.sql.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,6 +39,13 @@ class WriteEndpointTest extends OnASharedServer {
       "SELECT name || '=' || setting FROM pg_settings WHERE source <> 'default'"
           + " UNION SELECT name FROM pg_prepared_statements"
           + " UNION SELECT pg_backend_pid()::text WHERE '%s' <> 'statement'";
+
+  private static final String LEFT_BEHIND =
+      "SELECT name FROM pg_settings WHERE source = 'session' AND setting <> reset_val"
+          + " AND name NOT IN ('application_name', 'DateStyle', 'TimeZone')" // The pooler's own.
+          + " AND name <> 'tcp_keepalives_idle'" // It shows the system's value in place of 0.
+          + " UNION SELECT name FROM pg_prepared_statements"
+          + " UNION SELECT 'filling' WHERE current_setting('ledgerwatch.filling', true) = 'on'";
 
   private final Ports ports = new Ports();
   private final int port = ports.getAsInt();
@@ -80,18 +88,56 @@ class WriteEndpointTest extends OnASharedServer {
     ADAPTER.release(settings);
   }
 
-  @Test
-  void aPoolerOfTransactionsIsRefusedAsTheEndpointOfAJournal() throws Exception {
+  /** The pool has one session, so whatever a transaction leaves behind reaches all the others. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJournalWorksWithAPoolerOfTransactionsAsItsEndpoint(boolean withSetup) throws Exception {
     pgBouncer("transaction", "postgres", 0);
-    StoreSettings pooled =
-        server
-            .settings("pooled")
-            .withOptions(Map.of("journal", "true"))
-            .at(List.of("127.0.0.1:" + port));
-    StoreSettings yours =
-        new StoreSettings(pooled.endpoints(), pooled.prefix(), false, pooled.options());
+    StoreSettings plain = pooled("pooled_" + withSetup, Map.of("isolation", "serializable"));
+    StoreSettings settings =
+        withSetup ? OwnLedger.settings(plain, dir, Style.CONDITIONAL, TABLE) : plain;
 
-    assertThatThrownBy(() -> ADAPTER.claim(yours, NEEDS))
+    try (Bank bank = OwnLedger.open(settings)) {
+      commitSerializably(bank, "pooled_" + withSetup);
+    }
+
+    assertThat(askPooler(LEFT_BEHIND)).isEmpty();
+    ADAPTER.release(settings);
+  }
+
+  /** The claim's trials need several sessions at once, so it goes to the server itself. */
+  @Test
+  void soDoesTheKindSql() throws Exception {
+    pgBouncer("transaction", "postgres", 0);
+    Map<String, String> options =
+        Map.of(
+            "dialect",
+            "postgresql",
+            "isolation",
+            "serializable",
+            "user_file",
+            Files.writeString(dir.resolve("user"), "postgres").toString(),
+            "password_file",
+            Files.writeString(dir.resolve("password"), password()).toString());
+    StoreSettings direct =
+        new StoreSettings(List.of("127.0.0.1:" + portOf(0)), "by_sql", false, options);
+    SqlAdapter sql = new SqlAdapter();
+    sql.claim(direct, NEEDS);
+
+    try (Bank bank = new Bank(sql.open(direct.at(List.of("127.0.0.1:" + port))))) {
+      OwnLedger.fill(bank);
+      commitSerializably(bank, "by_sql");
+    }
+
+    assertThat(askPooler(LEFT_BEHIND)).isEmpty();
+    sql.release(direct);
+  }
+
+  @Test
+  void butNotWithBatchesThatWaitOnce() throws Exception {
+    pgBouncer("transaction", "postgres", 0);
+
+    assertThatThrownBy(() -> ADAPTER.claim(pooled("pooled", Map.of("wait_for", "batch")), NEEDS))
         .hasMessageContaining("does not keep a connection's settings");
   }
 
@@ -162,6 +208,28 @@ class WriteEndpointTest extends OnASharedServer {
         .hasMessageContaining("cannot go through");
   }
 
+  /** Sends enough transfers for the driver to name their statements, if it may. */
+  private static void commitSerializably(Bank bank, String schema) throws SQLException {
+    server.execute(
+        "ALTER TABLE %s.account ADD CHECK (current_setting('transaction_isolation') = 'serializable') NOT VALID"
+            .formatted(schema));
+    for (int left = 100; left > 90; left--) {
+      assertThat(bank.put(account(1), "" + left, "" + (left - 1))).isEqualTo(COMMITTED);
+    }
+    assertThat(bank.put(Keys.of(Keys.MARKERS, 0), null, "1")).isEqualTo(COMMITTED);
+    assertThat(bank.now("primary", account(1))).isEqualTo("90");
+    assertThat(bank.changes("primary", 0))
+        .filteredOn(change -> change.key() == account(1))
+        .hasSize(10);
+  }
+
+  private StoreSettings pooled(String prefix, Map<String, String> options) {
+    return new StoreSettings(
+            List.of("127.0.0.1:" + port), prefix, false, server.settings(prefix).options())
+        .withOptions(Map.of("journal", "true"))
+        .withOptions(options);
+  }
+
   private void pgBouncer(String mode, String database, int member) throws IOException {
     Path users = Files.writeString(dir.resolve("users"), "\"postgres\" \"" + password() + "\"\n");
     String configuration =
@@ -177,6 +245,7 @@ class WriteEndpointTest extends OnASharedServer {
         pool_mode = %s
         default_pool_size = 1
         server_reset_query =
+        ignore_startup_parameters = options
         %s
         """
             .formatted(

@@ -42,7 +42,7 @@ public record PostgresSchema(SchemaNames layout) {
 
   /** Starts a transaction that no other change to this schema overlaps. */
   public void begin(Connection connection) throws SQLException {
-    Sql.execute(connection, "BEGIN ISOLATION LEVEL READ COMMITTED");
+    Sql.execute(connection, PostgresServer.begin(connection, "READ COMMITTED"));
     Sql.text(connection, "SELECT pg_advisory_xact_lock(hashtext(?), 0)", layout.runName());
   }
 

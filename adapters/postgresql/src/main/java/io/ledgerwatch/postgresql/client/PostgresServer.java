@@ -8,6 +8,7 @@ import io.ledgerwatch.api.kit.Endpoint;
 import io.ledgerwatch.api.kit.Options.Login;
 import io.ledgerwatch.jdbc.DialectFile;
 import io.ledgerwatch.sql.Connections;
+import io.ledgerwatch.sql.Pooler;
 import io.ledgerwatch.sql.Sql;
 import io.ledgerwatch.sql.TimedSockets;
 import java.net.InetAddress;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
+import org.postgresql.PGConnection;
 
 /** One PostgreSQL server, and this process's connections to it. */
 public final class PostgresServer implements AutoCloseable {
@@ -55,8 +57,14 @@ public final class PostgresServer implements AutoCloseable {
   /** For all but the load: a snapshot, a feed or the making of a slot may take minutes. */
   private static final String UNLIMITED = " -c statement_timeout=0";
 
+  /** The same settings, for one transaction. */
+  private static final String LOCAL =
+      (SESSION + UNLIMITED).replaceAll("-c (\\S+)=(\\S+)", "SET LOCAL $1 = '$2';");
+
   /** No two servers start in the same microsecond. */
   private static final String WHO = DialectFile.bundled("postgresql").text("identity");
+
+  private static final String BACKEND = DialectFile.bundled("postgresql").text("backend");
 
   private static final String TAKES_NO_CONNECTIONS = "57P03";
 
@@ -71,6 +79,8 @@ public final class PostgresServer implements AutoCloseable {
 
   /** Whether the last call found it shutting down, or starting. */
   private volatile boolean stopping;
+
+  private volatile boolean pooled;
 
   public PostgresServer(
       Endpoint endpoint, PostgresOptions options, SchemaNames layout, Optional<Login> login) {
@@ -104,6 +114,27 @@ public final class PostgresServer implements AutoCloseable {
     connection.setNetworkTimeout(Runnable::run, (int) silence.toMillis());
   }
 
+  /** The statements that begin a transaction with the run's settings. More may be appended. */
+  public static String begin(Connection connection, String isolation) throws SQLException {
+    return "BEGIN ISOLATION LEVEL " + isolation + "; " + localSettings(connection);
+  }
+
+  /**
+   * The statements that give a transaction the run's settings. They are needed only behind a {@link
+   * Pooler}, which drops a connection's options, and where the driver names no statement.
+   */
+  public static String localSettings(Connection connection) throws SQLException {
+    if (connection.unwrap(PGConnection.class).getPrepareThreshold() != 0) {
+      return "";
+    }
+    return LOCAL + (hasTransactionTimeout(connection) ? "SET LOCAL transaction_timeout = 0;" : "");
+  }
+
+  /** Whether a connection has found the endpoint to be a {@link Pooler}. */
+  public boolean isPooled() {
+    return pooled;
+  }
+
   public Endpoint endpoint() {
     return endpoint;
   }
@@ -133,7 +164,7 @@ public final class PostgresServer implements AutoCloseable {
 
   /** One new connection, with the settings that any client gets. */
   public Connection dialPlainly() throws SQLException {
-    return dial(endpoint, new Properties());
+    return dialEndpoint(new Properties(), connection -> {});
   }
 
   /** Connections through a pooler, which may give each transaction another session. */
@@ -254,11 +285,28 @@ public final class PostgresServer implements AutoCloseable {
 
   private Connection connect(Properties own, String session) throws SQLException {
     own.setProperty("options", SESSION + session);
+    return dialEndpoint(
+        own,
+        connection -> {
+          // An earlier release would refuse it among the options.
+          if (session.contains(UNLIMITED) && hasTransactionTimeout(connection)) {
+            Sql.execute(connection, "SET transaction_timeout = 0");
+          }
+        });
+  }
+
+  private static boolean hasTransactionTimeout(Connection connection) throws SQLException {
+    return connection.getMetaData().getDatabaseMajorVersion() >= 17;
+  }
+
+  /** Only a run with a journal can have a pooler as its endpoint, since it reads no WAL. */
+  private Connection dialEndpoint(Properties own, Step onItsOwnSession) throws SQLException {
     Connection connection = dial(endpoint, own);
     try {
-      // An earlier release would refuse it among the options.
-      if (session.contains(UNLIMITED) && connection.getMetaData().getDatabaseMajorVersion() >= 17) {
-        Sql.execute(connection, "SET transaction_timeout = 0");
+      if (options.keepsJournal() && Pooler.notice(connection, BACKEND)) {
+        pooled = true;
+      } else {
+        onItsOwnSession.on(connection);
       }
       return connection;
     } catch (SQLException e) {

@@ -113,7 +113,7 @@ public record PostgresSetup(SchemaNames layout, Script script) {
     }
     execute(
         connection, new Command(script.text().length() - 1, "SET CONSTRAINTS ALL IMMEDIATE", ""));
-    Sql.execute(connection, "RESET ALL; DISCARD TEMP");
+    Sql.execute(connection, "RESET ALL; DISCARD TEMP; " + PostgresServer.localSettings(connection));
     Optional<String> changed = inventory.changed(connection, before);
     if (changed.isPresent()) {
       throw script.refusal(

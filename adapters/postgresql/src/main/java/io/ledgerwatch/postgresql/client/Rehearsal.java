@@ -30,7 +30,11 @@ public record Rehearsal(PostgresSetup setup, Needs needs, Style style) {
   /** After a refusal the connection is in a failed transaction. */
   public void on(Connection connection) throws SQLException {
     SchemaNames layout = setup.layout();
-    Sql.execute(connection, "BEGIN; SET LOCAL statement_timeout = '20s'");
+    Sql.execute(
+        connection,
+        "BEGIN; "
+            + PostgresServer.localSettings(connection)
+            + "SET LOCAL statement_timeout = '20s'");
     setup.script().requireEmpty(connection, layout);
     open(connection, layout);
     if (style == Style.CUSTOM) {

@@ -212,7 +212,7 @@ public record SchemaNames(String database, String schema, LedgerNames columns) i
   @Override
   public void beginSnapshot(Connection connection) throws SQLException {
     PostgresServer.limit(connection, PostgresServer.USUAL);
-    String begin = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; " + IN_HEAP_ORDER;
+    String begin = PostgresServer.begin(connection, "REPEATABLE READ READ ONLY") + IN_HEAP_ORDER;
     try {
       Sql.execute(connection, begin + "; " + lock(tables()) + "; SELECT 1");
       return;

@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * commit's id is the highest of its rows', which is drawn after its last write or wait.
  */
 public record TriggerJournal(SchemaNames layout, boolean hasGate) implements Journal {
-  /** The rows that a session writes after this are in no journal row. */
-  public static final String FILLING = "SET ledgerwatch.filling = on";
+  /** The rows that a transaction writes after this are in no journal row. */
+  public static final String FILLING = "SET LOCAL ledgerwatch.filling = on";
 
   /**
    * It has no index, as it is only ever read whole. Truncating its empty pages would take a lock
