@@ -8,17 +8,25 @@ import io.ledgerwatch.harness.Futures;
 import io.ledgerwatch.wire.Loop;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for the balances of one fresh read in a member's past, where no history lists them. It goes
- * back from a position that follows the read, in strides that double, and then halves those strides
- * again and again. Positions may be counters or timestamps.
+ * back from a position that follows the read, in strides that double, and then looks closer in two
+ * ways by turns. It splits the gaps between its reads, above all those in which the rows have
+ * changed, and so finds the commits however sparse they are among the positions. And it halves all
+ * its strides, for a balance that came and went between two reads that look alike.
  */
 final class PastSearch {
   /** The last strides are a 400th of their distance, so the last 400 commits are all met. */
@@ -29,11 +37,23 @@ final class PastSearch {
 
   private static final int READS_AT_ONCE = 64;
 
+  /** Each later turn has this many more. Hardly any search needs a second. */
+  private static final int FIRST_SPLITS = 256;
+
+  /** A split tells where the next belongs, so a round makes only this share of all reads so far. */
+  private static final int READS_FOR_A_SPLIT = 16;
+
+  private record Gap(long middle, double cost) {}
+
   private final CopyCalls member;
   private final Loop loop;
   private final long from;
   private final List<Row> left;
   private final Set<Long> tried = new HashSet<>();
+
+  /** What each read has shown, by its distance. */
+  private final NavigableMap<Long, Map<Long, @Nullable String>> shownAt = new TreeMap<>();
+
   private long firstOrdinal;
   private long farthest;
 
@@ -50,7 +70,7 @@ final class PastSearch {
    */
   static CompletableFuture<Void> search(CopyCalls member, Loop loop, long from, List<Row> left) {
     PastSearch search = new PastSearch(member, loop, from, left);
-    return search.goBack(0).thenCompose(back -> search.halve(1));
+    return search.goBack(0).thenCompose(back -> search.lookCloser(1));
   }
 
   private CompletableFuture<Void> goBack(long distance) {
@@ -69,10 +89,52 @@ final class PastSearch {
         .exceptionallyComposeAsync(failure -> unlessBeyondThePin(distance, failure), loop);
   }
 
-  private CompletableFuture<Void> halve(int halvings) {
-    if (left.isEmpty() || halvings > HALVINGS) {
-      return CompletableFuture.completedFuture(null);
+  private CompletableFuture<Void> lookCloser(int turn) {
+    return left.isEmpty() || turn > HALVINGS
+        ? CompletableFuture.completedFuture(null)
+        : split(turn * FIRST_SPLITS)
+            .thenCompose(split -> halve(turn))
+            .thenCompose(halved -> lookCloser(turn + 1));
+  }
+
+  private CompletableFuture<Void> split(int most) {
+    List<Long> middles =
+        gaps().stream()
+            .filter(gap -> !tried.contains(gap.middle()))
+            .sorted(Comparator.comparingDouble(Gap::cost))
+            .limit(Math.min(most, 1 + tried.size() / READS_FOR_A_SPLIT))
+            .map(Gap::middle)
+            .toList();
+    return left.isEmpty() || middles.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : readAll(middles).thenCompose(read -> split(most - middles.size()));
+  }
+
+  /**
+   * A gap costs more with each change that follows it, as the read was recent. One whose ends look
+   * alike also costs by its width, as it takes that many reads to rule it out.
+   */
+  private List<Gap> gaps() {
+    List<Gap> gaps = new ArrayList<>();
+    long[] keys = keys();
+    int changes = 1;
+    Map.Entry<Long, Map<Long, @Nullable String>> near = shownAt.firstEntry();
+    for (var far : shownAt.tailMap(0L, false).entrySet()) {
+      long width = far.getKey() - near.getKey();
+      boolean differs = differ(keys, near.getValue(), far.getValue());
+      gaps.add(new Gap(near.getKey() + width / 2, (double) changes * (differs ? 1 : width)));
+      changes += differs ? 1 : 0;
+      near = far;
     }
+    return gaps;
+  }
+
+  private static boolean differ(
+      long[] keys, Map<Long, @Nullable String> one, Map<Long, @Nullable String> other) {
+    return Arrays.stream(keys).anyMatch(key -> !Objects.equals(one.get(key), other.get(key)));
+  }
+
+  private CompletableFuture<Void> halve(int halvings) {
     double steps = 1 << halvings;
     List<Long> distances =
         LongStream.iterate(1, step -> step + 2)
@@ -82,7 +144,7 @@ final class PastSearch {
             .filter(distance -> !tried.contains(distance))
             .boxed()
             .toList();
-    return readAll(distances).thenCompose(read -> halve(halvings + 1));
+    return readAll(distances);
   }
 
   private CompletableFuture<Void> readAll(List<Long> distances) {
@@ -111,18 +173,25 @@ final class PastSearch {
 
   private CompletableFuture<Heartbeat> read(long distance) {
     tried.add(distance);
-    long[] keys =
-        LongStream.concat(
-                left.stream().mapToLong(Row::key).sorted().distinct(), LongStream.of(Heartbeat.KEY))
-            .toArray();
-    return member.read(from - distance, keys).thenApplyAsync(rows -> take(keys, rows), loop);
+    long[] keys = keys();
+    return member
+        .read(from - distance, keys)
+        .thenApplyAsync(rows -> take(distance, keys, rows), loop);
   }
 
-  private Heartbeat take(long[] keys, Rows rows) {
-    left.removeIf(
-        row ->
-            Objects.equals(
-                row.got(), Text.of(rows.values(), Arrays.binarySearch(keys, row.key()))));
+  private long[] keys() {
+    return LongStream.concat(
+            left.stream().mapToLong(Row::key).sorted().distinct(), LongStream.of(Heartbeat.KEY))
+        .toArray();
+  }
+
+  private Heartbeat take(long distance, long[] keys, Rows rows) {
+    Map<Long, @Nullable String> shown = new HashMap<>();
+    for (int i = 0; i < keys.length; i++) {
+      shown.put(keys[i], Text.of(rows.values(), i));
+    }
+    shownAt.put(distance, shown);
+    left.removeIf(row -> Objects.equals(row.got(), shown.get(row.key())));
     return Heartbeat.read(rows.values(), keys.length - 1);
   }
 }
