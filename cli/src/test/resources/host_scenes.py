@@ -6,6 +6,7 @@ Arguments: a folder with each of the plan's commands and the list `steps`, and a
 import itertools
 import os
 import signal
+import socket
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -154,6 +155,18 @@ def a_prefix_that_leads_to_another_member_is_refused():
         assert (first.data / "table-0").exists()
     (LAB / "own-hosts").write_text("127.0.1.1 db1\n192.0.2.2 db2\n")
     assert "member perl" in first.step("probe", endpoint=db1, peers=db2)
+
+
+def a_host_behind_a_tunnel_tells_who_calls_its_member():
+    member, tunnel = Member(1).start(), f"127.0.0.1:{PORT}"
+    assert "unplaced" not in member.step("probe")
+    assert "unplaced" in member.step("probe", endpoint=tunnel)
+    # A stopped server cannot hang up.
+    os.kill(member.pid(), signal.SIGSTOP)
+    with socket.create_connection((member.address, PORT)) as call:
+        caller = f"caller {call.getsockname()[1]:04X}"
+        wait_for("the call", lambda: caller in member.step("callers", endpoint=tunnel))
+    wait_for("its end", lambda: caller not in member.step("callers", endpoint=tunnel))
 
 
 def a_started_member_is_outside_the_launchers_group():

@@ -9,6 +9,7 @@ import io.ledgerwatch.cli.process.Secrets;
 import io.ledgerwatch.report.Words;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,8 @@ import java.util.stream.Stream;
  * What a member's host says of the built-in faults that it can have. Asking applies none.
  *
  * @param lines its answer: {@code member TEXT}, {@code socket ID} for each on which the server
- *     listens, and {@code lacks NEED TEXT} for each thing it lacks
+ *     listens, {@code unplaced} if the endpoint's address is not its own, and {@code lacks NEED
+ *     TEXT} for each thing it lacks
  */
 public record HostProbe(String node, Via via, List<String> lines) {
   private static final String ANY = "any";
@@ -33,13 +35,36 @@ public record HostProbe(String node, Via via, List<String> lines) {
         plan.store().via().stream()
             .flatMap(via -> servers.all().stream().map(server -> ask(via, servers, server)))
             .toList();
-    return hosts.stream().map(host -> host.besides(hosts)).toList();
+    Map<String, String> mixedUp = mixedUp(hosts, servers);
+    return hosts.stream().map(host -> host.besides(hosts, mixedUp)).toList();
+  }
+
+  /** By member, the lack of a prefix that confuses it with another behind tunnels. */
+  private static Map<String, String> mixedUp(List<HostProbe> hosts, Servers servers) {
+    Map<String, String> lacks = new HashMap<>();
+    for (int i = 0; i < hosts.size(); i++) {
+      HostProbe host = hosts.get(i);
+      Servers.Server member = servers.all().get(i);
+      if (hosts.size() > 1 && host.lines.contains("unplaced")) {
+        new TunnelTrial(new Hosts(host.via), servers)
+            .takenFor(member)
+            .ifPresent(
+                other -> {
+                  String lack =
+                      "lacks any a store.commands.via that leads to the right member: for %s it leads to %s"
+                          .formatted(other.endpoint(), member.endpoint());
+                  lacks.put(host.node, lack);
+                  lacks.putIfAbsent(other.node().name(), lack);
+                });
+      }
+    }
+    return lacks;
   }
 
   /**
    * Behind published ports, only this shows that the prefix leads to one server for two members.
    */
-  private HostProbe besides(List<HostProbe> hosts) {
+  private HostProbe besides(List<HostProbe> hosts, Map<String, String> mixedUp) {
     List<String> sockets = after(SOCKET).toList();
     Stream<String> lacks =
         hosts.stream()
@@ -49,6 +74,7 @@ public record HostProbe(String node, Via via, List<String> lines) {
                 other ->
                     "lacks any a server of its own: store.commands.via leads to the same one for "
                         + other.node);
+    lacks = Stream.concat(lacks, Stream.ofNullable(mixedUp.get(node)));
     return new HostProbe(node, via, Stream.concat(lines.stream(), lacks).toList());
   }
 

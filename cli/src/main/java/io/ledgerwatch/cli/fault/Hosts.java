@@ -22,7 +22,10 @@ import org.slf4j.LoggerFactory;
 /** The steps on the members' hosts that belong to no fault. */
 public final class Hosts {
   private static final Logger LOG = LoggerFactory.getLogger(Hosts.class);
-  private static final int MOST_BYTES = 16 << 10;
+
+  /** Enough for a line on each caller of a busy member. */
+  private static final int MOST_BYTES = 1 << 20;
+
   private static final String ADDRESS = "address ";
 
   /** It may have to wait for a lease to run out. */

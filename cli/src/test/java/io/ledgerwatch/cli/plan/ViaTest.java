@@ -2,15 +2,19 @@ package io.ledgerwatch.cli.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.ledgerwatch.cli.fault.HostProbe;
 import io.ledgerwatch.cli.fault.Hosts;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -92,6 +96,35 @@ class ViaTest {
 
     assertThatThrownBy(() -> HostProbe.check(plan))
         .hasMessageContaining("the same one for member-1");
+  }
+
+  /** Each stand-in host lists the calls to one port of this machine, as if a tunnel ended there. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, false"})
+  void behindTunnelsAPrefixThatSwapsTwoMembersIsRefused(
+      int first, boolean usable, @TempDir Path dir) throws IOException {
+    assumeTrue(Files.exists(Path.of("/proc/net/tcp")), "it reads Linux's list of connections");
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (ServerSocket one = new ServerSocket(0, 99, loopback);
+        ServerSocket two = new ServerSocket(0, 99, loopback)) {
+      List<Integer> ports = List.of(one.getLocalPort(), two.getLocalPort());
+      Path host =
+          Files.writeString(
+              dir.resolve("host"),
+              """
+              cat >/dev/null; echo member etcd; echo unplaced
+              [ $1 = 1 ] && port=%04X || port=%04X
+              cat /proc/net/tcp* | awk -v port=:$port '$4 == "01" && index($3, port) { print "caller", $2 }'
+              """
+                  .formatted(ports.get(first), ports.get(1 - first)));
+      String plan =
+          "store={kind='etcd',endpoints=['127.0.0.1:%d','127.0.0.1:%d'],commands={via='sh %s $2'}}"
+              .formatted(ports.get(0), ports.get(1), host);
+
+      assertThat(HostProbe.ofEachMember(PlanFile.of("plan", plan).plan()))
+          .extracting(HostProbe::isUsable)
+          .containsExactly(usable, usable);
+    }
   }
 
   @ParameterizedTest

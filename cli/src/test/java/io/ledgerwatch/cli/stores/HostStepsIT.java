@@ -41,7 +41,8 @@ class HostStepsIT {
     assumeTrue(System.getProperty("user.name").equals("root"), "namespaces need root");
     Program.assumeInstalled("python3", "perl", "ip", "nft");
     Via via = PlanFile.of("plan", PLAN).plan().store().via().orElseThrow();
-    List<String> names = new ArrayList<>(List.of("probe", "renew", "sweep", "addresses"));
+    List<String> names =
+        new ArrayList<>(List.of("probe", "renew", "sweep", "addresses", "callers"));
     Via.STEPS.forEach(step -> names.addAll(List.of(step.command(), step.undo())));
     for (String name : names) {
       Files.writeString(dir.resolve(name), via.script(name));

@@ -12,6 +12,7 @@ lack_any() {
 }
 
 # Behind a tunnel or a published port no address is the host's own, so only another member's counts.
+# The probe then says `unplaced`, and the launcher finds out by the member's callers.
 lack_right_host() {
   ours=$(claim "$endpoint")
   if [ "$ours" = 2 ] || { [ "$ours" = 0 ] && resolve "$endpoint" | grep -qE "$loopback"; }; then return; fi
@@ -91,6 +92,12 @@ require() {
   [ -z "$lacked" ] || fail "this host lacks $lacked"
 }
 
+# The port of each caller that has an open connection to the member's port.
+callers() {
+  cat /proc/net/tcp /proc/net/tcp6 2>/dev/null | awk -v port="$(printf ':%04X$' "$port")" '
+    $4 == "01" && $2 ~ port { print "caller", substr($3, index($3, ":") + 1) }'
+}
+
 probe() {
   lack_any | sed 's/^/lacks any /' | grep . && return
   locate
@@ -100,6 +107,7 @@ probe() {
   fi
   names=$(for pid in $(pids); do cat "/proc/$pid/comm" 2>/dev/null || true; done | sort -u | paste -sd' ')
   echo "member $names, on the ports $(served_ports)"
+  [ "$(claim "$endpoint")" = 2 ] || echo unplaced
   listening "$port" | sed "s/.* .* .* \([0-9][0-9]*\).*/socket $(cat /proc/sys/kernel/random/boot_id) \1/"
   for need in signals firewall peers queue ${data:+data own_disk}; do
     "lack_$need" | sed "s/^/lacks $need /"

@@ -56,7 +56,7 @@ case $1 in
     facts=$(cat "$state/member" 2>/dev/null || true)
     "$3"
     ;;
-  probe | sweep) "$1" ;;
+  probe | sweep | callers) "$1" ;;
   addresses) host_addresses | sed 's/^/address /' ;;
   renew)
     # It holds no lock, so the watcher may tidy the folder away meanwhile.
