@@ -25,4 +25,4 @@ To count at once was rejected by reasoning: the close begins with the finding an
 
 ## A lead that is still open
 
-If the member that split off has acknowledged no transfer, and only some of the lead auditor's other writes, the simulation named the split after 15, 30 and 38 s, in small runs too. The cause was not traced.
+If the member that split off has acknowledged no transfer, and only some of the lead auditor's other writes, the simulation named the split after 15, 30 and 38 s, in small runs too. The cause was not traced. By reading, a lost probe shows only when its row is written again, 32 probes later, or when the checks pass it on every copy.
