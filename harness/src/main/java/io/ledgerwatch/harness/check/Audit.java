@@ -100,6 +100,7 @@ public final class Audit {
 
   private long delayNanos;
   private boolean snapshotsRest;
+  private boolean lostADeputy;
 
   public Audit(
       Loop loop,
@@ -218,8 +219,10 @@ public final class Audit {
     return new AuditStatus(scope, windows, copies, ledger, checks, sideChecks, queries, limits);
   }
 
-  /** Adds how far each check has got. */
+  /** Adds how far each check has got. A new deputy joins receipts again, which counts once. */
   public void tell(WorkDone done) {
+    lostADeputy |= ledger.joined() < ledger.furthest();
+    done.through("receipts joined again", lostADeputy ? ledger.joined() : 0);
     done.through("receipts joined", ledger.joined()).through("log cleared", ledger.cleared());
     sideChecks.forEach(check -> check.tell(done));
     work.forEach(copy -> copy.tell(done));

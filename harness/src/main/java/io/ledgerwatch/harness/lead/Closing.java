@@ -189,7 +189,6 @@ final class Closing {
             .add("begun", 1)
             .add("steps of faults", facts.clean() ? faults.pulse() : 0)
             .add("outcomes known", log.counts().committed() + log.counts().aborted())
-            .add("log closed", logIsClosed() ? 1 : 0)
             .add(
                 WORKERS_DONE,
                 logIsClosed() && !witnesses.awaitsAWorker() && !deadline.isNewToIt() ? 1 : 0)

@@ -150,7 +150,9 @@ final class LoadTimer {
     time.hear(told.end());
     RunClock clock = clock();
     Unsettled recent = clock.told(told.plus(blackout.by(time)));
-    boolean unled = clock.elapsedMillis() - ledMillis - recent.effort().end() > HEARING_MILLIS;
+    boolean unled =
+        clock.elapsedMillis() - ledMillis - recent.effort().end() > HEARING_MILLIS
+            && !SettlingIn.NONE_LASTS.equals(hindrance);
     PauseFinder.Sight sight =
         new PauseFinder.Sight(
             clock.elapsedMillis(), unled ? UNLED : hindrance, ledMillis > HEARING_MILLIS);

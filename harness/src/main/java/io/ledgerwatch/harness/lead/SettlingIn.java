@@ -27,6 +27,11 @@ final class SettlingIn {
   /** A leader that lasts so long has measured the audit, and paces the load by that. */
   private static final Duration MEASURING = Duration.ofSeconds(5);
 
+  static final Reason NONE_LASTS =
+      new Reason(
+          ReasonCode.AUDIT_BEHIND,
+          "The audit is too far behind the load, and no lead auditor has lasted long enough to catch up.");
+
   private final Loop loop;
   private final boolean large;
   private boolean over;
@@ -52,10 +57,6 @@ final class SettlingIn {
 
   /** Why load must pause, or null. */
   @Nullable Reason hindrance(Audit audit) {
-    return measured || audit.inheritedBacklog().compareTo(FAR_BEHIND) < 0
-        ? null
-        : new Reason(
-            ReasonCode.AUDIT_BEHIND,
-            "The audit is too far behind the load, and no lead auditor has lasted long enough to catch up.");
+    return measured || audit.inheritedBacklog().compareTo(FAR_BEHIND) < 0 ? null : NONE_LASTS;
   }
 }

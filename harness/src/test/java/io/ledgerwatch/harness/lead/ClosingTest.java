@@ -107,6 +107,7 @@ class ClosingTest {
     when(standing.waitingFor(anyLong())).then(call -> hasSnapshots ? "" : "replica-2");
     when(searches.idle()).then(call -> idle);
     when(searches.knowsLosses()).then(call -> knowsLosses);
+    closing.takeUp(audit);
   }
 
   /** Does what a leader does for so long, and returns the whole seconds until an ending. */
@@ -562,6 +563,8 @@ class ClosingTest {
     close.lagWindows = 0;
     close.run(1);
     replaceTheLeader();
+    closing.getsOn(audit, searches);
+    assertThat(saved().last().verified()).isFalse();
     run(5);
 
     assertThat(ending).isEqualTo(Close.PASS);
@@ -610,6 +613,48 @@ class ClosingTest {
 
     assertThat(run(5)).isZero();
     assertThat(snapshots).hasSize(1);
+  }
+
+  @Test
+  void aRivalsLastHeartbeatDoesNotServeIfItPrecedesAFaultThatIsLongOver() {
+    close.keeper.learn(Facts.of(FaultRecords.NONE.beat()));
+    closing.getsOn(audit, searches);
+    close.run(3);
+    close.keeper.learn(Facts.of(CloseWork.NONE.naming(close.heartbeat(), 100, 0)));
+    inheritsTheLast = true;
+
+    closing.takeUp(audit);
+
+    assertThat(closing.wantedLastHeartbeat()).hasValue(100);
+  }
+
+  @Test
+  void theTimeInWhichTheLogWasOpenIsNoWaitForASilentWorker() {
+    close.workerUp = false;
+    close.openStreams = 1;
+    run(10);
+    close.openStreams = 0;
+    replaceTheLeader();
+
+    assertThat(run(10)).isEqualTo(4);
+  }
+
+  @Test
+  void aLogWithNoQuorumIsNotBlamedOnTheStore() {
+    close.whole = false;
+    close.openStreams = 1;
+    run(1000);
+
+    assertThat(ending.reasons().get(0).text()).endsWith("waited for the intent log.");
+  }
+
+  @Test
+  void aFaultThatIsStillAtWorkIsProgress() {
+    close.lagWindows = 1000;
+    run(2);
+    close.keeper.learn(Facts.of(FaultRecords.NONE.beat()));
+
+    assertThat(closing.getsOn(audit, searches)).isTrue();
   }
 
   @Test

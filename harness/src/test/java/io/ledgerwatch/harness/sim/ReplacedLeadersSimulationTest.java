@@ -2,10 +2,17 @@ package io.ledgerwatch.harness.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ledgerwatch.audit.Check;
 import io.ledgerwatch.audit.Reason;
 import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.audit.RunState;
+import io.ledgerwatch.audit.exhibit.Exhibit;
+import io.ledgerwatch.audit.exhibit.ListingExhibit;
+import io.ledgerwatch.audit.judge.Filing;
 import io.ledgerwatch.harness.RunSpec;
+import io.ledgerwatch.harness.auditor.RunObserver;
+import io.ledgerwatch.harness.check.PassedWindows;
+import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.sim.engine.Specs;
 import io.ledgerwatch.harness.sim.engine.World;
 import io.ledgerwatch.harness.sim.schedule.BugSchedule;
@@ -58,6 +65,21 @@ class ReplacedLeadersSimulationTest {
   @Test
   void aCloseThatStandsStillEndsByOneDeadline() {
     Schedules.requireAllHold(2, Schedules.withNoMode(CopyGone::new));
+  }
+
+  @Test
+  void theAuditGetsOnThoughNoLeaderLastsFromOneSnapshotToTheNext() {
+    Schedules.requireAllHold(2, Schedules.withNoMode(BriefLeaders::new));
+  }
+
+  @Test
+  void aLostCommitThatOneLeaderHearsOfIsNamedByAnother() {
+    Schedules.requireAllHold(2, Schedules.withNoMode(LostAheadOfTheAudit::new));
+  }
+
+  @Test
+  void windowsThatPassAfterAFindingAreSavedAndVerifyNothing() {
+    Schedules.requireAllHold(1, Schedules.withNoMode(FoundAheadOfTheAudit::new));
   }
 
   private static void replaceLeaders(RunSchedule run, int gapSeconds) {
@@ -166,6 +188,91 @@ class ReplacedLeadersSimulationTest {
     public void judge(RunState report) {
       super.judge(report);
       assertThat(closeOf(report)).isLessThan(Duration.ofSeconds(40));
+    }
+  }
+
+  private static final class BriefLeaders extends LeadersDie {
+    private long verified;
+
+    BriefLeaders(long seed) {
+      super(seed, 2, spec -> Specs.lasting(spec, Duration.ofSeconds(20)));
+    }
+
+    @Override
+    public void plan() {
+      super.plan();
+      underLoad(18_000, 18_001, () -> verified = state("log-3").verifiedTransfers());
+    }
+
+    @Override
+    public void judge(RunState report) {
+      requirePass(report);
+      assertThat(verified).isGreaterThan(report.verifiedTransfers() / 2);
+    }
+  }
+
+  /** Only a worker knows of the loss. */
+  private static final class LostAheadOfTheAudit extends LeadersDie {
+    private static final Duration LOAD = Duration.ofSeconds(60);
+
+    private Instant armedAt;
+
+    LostAheadOfTheAudit(long seed) {
+      super(seed, 2, spec -> Specs.delayed(Specs.lasting(spec, LOAD), LOAD));
+      reading = false;
+    }
+
+    @Override
+    public void plan() {
+      super.plan();
+      underLoad(
+          12_000,
+          13_000,
+          () -> {
+            armedAt = Instant.EPOCH.plusNanos(wallNanos());
+            arm(new Plant(Bug.LOST_ACKED_COMMIT, null, 1));
+          });
+    }
+
+    @Override
+    public void judge(RunState report) {
+      super.judge(report);
+      assertThat(report.findings().get(0).namedAt()).isBefore(armedAt.plusSeconds(30));
+    }
+  }
+
+  /** A launcher tells of a wrong listing before the audit has read any window. */
+  private static final class FoundAheadOfTheAudit extends RunSchedule {
+    private static final Duration LOAD = Duration.ofSeconds(60);
+
+    FoundAheadOfTheAudit(long seed) {
+      super(seed, false, spec -> Specs.delayed(Specs.lasting(spec, LOAD), LOAD));
+      troubled = false;
+    }
+
+    @Override
+    public void plan() {
+      Exhibit.Change change = new Exhibit.Change(9, 1, "100", "104");
+      Exhibit wrong = new ListingExhibit("primary", 8, 9, List.of(), List.of(change));
+      Filing filing = new Filing(wrong, Check.COMMITS, Instant.EPOCH, Instant.EPOCH, List.of());
+      underLoad(
+          12_000,
+          13_000,
+          () -> {
+            RunObserver host = new RunObserver(spec, world.start("host"), true, world::nowNanos);
+            host.poll()
+                .thenAccept(known -> host.learn(Facts.filed(List.of(filing))))
+                .thenRun(host::poll);
+          });
+    }
+
+    @Override
+    public void judge(RunState report) {
+      assertThat(report.findings()).hasSize(1);
+      assertThat(report.verifiedTransfers()).isZero();
+      assertThat(everSaved)
+          .map(saved -> saved.facts().part(PassedWindows.NONE).windows().size())
+          .anyMatch(windows -> windows > 30);
     }
   }
 
