@@ -45,7 +45,7 @@ For the same reason a node that takes over while cut off claims term 0, so that 
 - **A search's pin with the long lease.** A leader killed during a routine search would have held history for six minutes, filling the
   budget and pausing a healthy run. Search pins last 15 s and are renewed; the audit's own pin stands behind them.
 - **A close that never stalls.** A damaged copy fails every snapshot, each failure is a search, and each search looked like headway. With the log
-  down as well, the run would never have ended. No window is cut after the last marker, and the close has a limit in all.
+  down as well, the run would never have ended. The close got a limit in all, and later [a finite list of work](a-finite-close.md).
 - **Three leaders at once, each reading everything.** Killing the leader at the full load on 8 cores made transfers wait up to a second,
   though none passes through it. The guesses were a cold catch-up, and log reads that block the log nodes. The logs showed two or three
   nodes taking over within 0.35 s, one of them a worker. Ranks are 0.12 s apart, but a leader's first beat left only after it had begun
