@@ -41,7 +41,7 @@ The wrong guess was that the unanswered transfers were still the main cost. On 3
 | share | cause | change |
 |---|---|---|
 | 26% | Each listing of a reader hashed and sorted all first lists again, on every node. | A listing is inserted in its place. |
-| 16% | Every finished read walked all unverified windows about ten times. | With over 128 windows, a finished read only starts the next ones, and the checks wait for the tick. Catching up on 480 windows takes 166 walks through them, where it took 713. |
+| 16% | Every finished read walked all unverified windows about ten times. | With over 128 windows, a finished read only starts the next ones, and the checks wait for the tick. While it catches up on 480 windows, the leader walks them 47 to 84 times in its worst 50 ms, and 137 to 189 times without that. |
 | 4% | Each slice was looked for among all earlier ones, from the first. | The search goes on from the last match. |
 | 4% | The check of the first lists went through all windows for each listing. | It looks them up. |
 
