@@ -35,6 +35,8 @@ Three parts still keep a trace of what has ended: under 50 and 80 bytes for a pr
 
 **A real leader with 301,504 unanswered transfers** in 1,472 streams was profiled for 45 s of load and close. Its loop ran in 169 samples of 10 ms, so the earlier repairs had held. A fifth of them were in `Witnesses.mayHaveOutlived`, which now takes one look-up for each stream.
 The wrong guess was that the unanswered transfers were still the main cost. On 300 machines, the leader's longest turn in the close of a failed run was under half a second after its first 12 s.
+The real cost of those transfers was [on the log nodes](bugs/log-nodes-drowned-in-settlements.md). With that mended, a leader was held to one core for the last 57 s of a run that left 510,158 of them. Its loop ran in 226 samples, about 4% of the time, and the close took 2 s.
+Each status of the log still has an entry for every stream that lost its replies, and the close goes through those entries in every tick.
 
 **A backlog** cost more. In a profile of a simulated run in which one copy was away for 200 s, these were the shares of all samples:
 
