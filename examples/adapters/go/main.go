@@ -59,6 +59,9 @@ func serve(call func(*request) (object, error)) http.HandlerFunc {
 			w.WriteHeader(http.StatusBadRequest)
 			return
 		}
+		if r.Copy != "" {
+			r.patience *= 2 // No other member can answer for this one.
+		}
 		reply, err := call(&r)
 		if err != nil {
 			known := failure{kind: "unavailable"}

@@ -1,8 +1,11 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
+	"time"
 )
 
 // outOfRange is gRPC's code for a revision that is compacted, or in the future.
@@ -57,12 +60,30 @@ func read(r *request) (object, error) {
 	return object{"values": texts(rows)}, collected(err)
 }
 
+// pageRows is what a slow etcd has been able to give in time, or 0 while it gives what is asked.
+var pageRows atomic.Int64
+
+// page reads the first rows of the range. A page that comes too late is lost, so the next is smaller.
+func (r *request) page() (answer, error) {
+	rows, began := pageRows.Load(), time.Now()
+	if rows == 0 || rows > r.Limit {
+		rows = r.Limit
+	}
+	a, err := r.ask(r.member(), "kv/range", object{"key": r.name(r.From), "range_end": r.name(r.To),
+		"revision": r.oldRevision(), "limit": rows, "serializable": true})
+	if errors.Is(err, context.DeadlineExceeded) {
+		pageRows.Store(rows/8 + 100)
+	} else if a.More && time.Since(began) < r.patience/8 {
+		pageRows.Store(2 * rows)
+	}
+	return a, err
+}
+
 func scan(r *request) (object, error) {
 	if err := r.reached(r.Position); err != nil {
 		return nil, err
 	}
-	a, err := r.ask(r.member(), "kv/range", object{"key": r.name(r.From), "range_end": r.name(r.To),
-		"revision": r.oldRevision(), "limit": r.Limit, "serializable": true})
+	a, err := r.page()
 	if err != nil {
 		return nil, collected(err)
 	}
