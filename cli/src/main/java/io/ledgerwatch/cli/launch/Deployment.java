@@ -71,6 +71,9 @@ public final class Deployment implements AutoCloseable {
   /** Beyond the plan's longest pause. */
   private static final Duration TO_MARK = Duration.ofSeconds(60);
 
+  /** Every node of the run calls a lent port, and a machine that is this slow needs its core. */
+  private static final Duration LONGEST_LOAN = Duration.ofSeconds(2);
+
   private final Plan plan;
   private final IngredientRunner ingredients;
   private final RunFolder folder;
@@ -377,7 +380,7 @@ public final class Deployment implements AutoCloseable {
     NodeProcess process = supervisor.node(port.node()).orElseThrow();
     Shell.await(
         () -> port.isWanted() || !process.alive() || interrupted.getAsBoolean(),
-        LentPort.deadlineNanos());
+        System.nanoTime() + LONGEST_LOAN.toNanos());
     leaveLobby();
     port.giveBack();
   }

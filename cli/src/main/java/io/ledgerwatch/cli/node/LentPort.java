@@ -8,11 +8,11 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 
 /**
- * A node's port, on which its launcher's {@link Lobby} answers for as long as Java takes to start
- * the node. A file exists while the launcher has the port, and the node asks by writing to it.
+ * A node's port, on which its launcher's {@link Lobby} answers while Java starts the node. A file
+ * exists while the launcher has the port, and the node asks by writing to it.
  */
 public record LentPort(RunFolder folder, String node) {
-  /** After so long either side goes on without the other. */
+  /** After so long a node tries the port, though its launcher has not given it back. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   /** The launcher says this before it starts the node. */
@@ -36,15 +36,10 @@ public record LentPort(RunFolder folder, String node) {
     } catch (NoSuchFileException notKept) {
       return;
     }
-    long deadline = deadlineNanos();
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (Files.exists(file()) && System.nanoTime() - deadline < 0) {
       Thread.sleep(5);
     }
-  }
-
-  /** Until when one side waits for the other, from now on. */
-  public static long deadlineNanos() {
-    return System.nanoTime() + PATIENCE.toNanos();
   }
 
   private Path file() {

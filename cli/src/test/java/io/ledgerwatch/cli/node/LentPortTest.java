@@ -6,6 +6,7 @@ import io.ledgerwatch.cli.process.Shell;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,7 +27,8 @@ class LentPortTest {
               return port.isWanted();
             });
     new Thread(node).start();
-    assertThat(Shell.await(port::isWanted, LentPort.deadlineNanos())).isTrue();
+    long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+    assertThat(Shell.await(port::isWanted, deadline)).isTrue();
     port.giveBack();
     assertThat(node.get()).as("the launcher still had the port").isFalse();
 
