@@ -6,8 +6,8 @@
 
 **Cause.** A shard's feed took up to 4,096 entries of the oplog, and read the earlier rows of each commit in them before it answered. The shards' merger shows headway only once every shard has answered. A feed that shows none for 10 s is closed as stuck, and the next one began the same backlog again.
 
-**Fix.** `ImageQueue` gives the commits in steps of about half a second, beginning with eight. A replica set's feed uses it too.
+**Fix.** `ImageQueue` gives the commits in steps of about half a second, beginning with eight. A replica set's feed uses it too. And the merger is not taken for stuck while any shard moves, since even the first short steps of all shards can take long.
 
-**Test.** `ShardOplogIT.aBacklogIsGivenInShortSteps`.
+**Test.** `ShardOplogIT.aBacklogIsGivenInShortSteps` and `MergedFeedTest`.
 
 **Cost.** A feed that begins with a full reply waits for its slowest read up to nine times in place of once.

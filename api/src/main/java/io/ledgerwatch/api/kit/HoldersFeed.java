@@ -67,6 +67,11 @@ final class HoldersFeed implements Feed {
   }
 
   @Override
+  public boolean canStick() {
+    return open.canStick();
+  }
+
+  @Override
   public void close() {
     open.close();
   }

@@ -14,6 +14,7 @@ final class MergedFeed implements Feed {
   private final List<Feed> feeds = new ArrayList<>();
   private final long[] complete;
   private final NavigableMap<Long, Changes> held = new TreeMap<>();
+  private boolean shardMoved;
 
   MergedFeed(List<? extends Member> shards, long after, Purpose purpose) {
     complete = new long[shards.size()];
@@ -31,7 +32,9 @@ final class MergedFeed implements Feed {
   public long next(Changes into) throws InterruptedException {
     int shard = hindmost();
     Changes read = new Changes(64);
-    complete[shard] = feeds.get(shard).next(read);
+    long reached = feeds.get(shard).next(read);
+    shardMoved = reached > complete[shard];
+    complete[shard] = reached;
     for (int i = 0; i < read.size(); i++) {
       held.computeIfAbsent(read.versions().get(i), version -> new Changes(4)).add(read, i);
     }
@@ -44,6 +47,12 @@ final class MergedFeed implements Feed {
     }
     whole.clear();
     return through;
+  }
+
+  /** Its version stands still until every shard has answered, which can take long on slow ones. */
+  @Override
+  public boolean canStick() {
+    return !shardMoved;
   }
 
   @Override
