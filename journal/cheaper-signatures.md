@@ -18,15 +18,16 @@ Each figure is the best of eight loops over a buffer of 64 KB, on one core of a 
 | The same on pairs of words in a `long` | 8.4 | 2.2 | It needs keys twice as large, for each of a fleet's connections. |
 | NH on 64-bit words, once, with no carry between the halves of its sum | 12.6 | 2.7 | That is not the hash whose bound is proven. |
 
-No library for Java has UMAC, so `Signer` writes it out. It replaces each whole block of 1,024 bytes by two sums, and HMAC-SHA256 signs those with the frame's place, its length and its last bytes. A frame of less than a block is signed exactly as before.
+No library for Java has UMAC, so `Signer` writes it out. It replaces each block of 1,024 bytes by two sums, and HMAC-SHA256 signs those with the frame's place and length.
+The first version left the bytes after the last whole block to HMAC. In a short run with only the quick compiler, those were two fifths of the cost of signing, so they are now filled up to a block.
 
 ## What it costs
 
 A changed block is taken for the true one with a chance of 2^-64, where HMAC alone left 2^-256. A forger learns nothing from tags, as the sums are never sent. There is only one try, since a wrong tag ends the connection and the next one has new keys.
-Each direction of a connection that carries a large frame holds a key of 1 KB. All nodes of a run must be of the same release, as before.
+Each direction of a connection holds a key of 1 KB, which takes 33 HMACs to make. All nodes of a run must be of the same release, as before.
 
 ## What it gained
 
-Signing fell from 8.0% to 3.3% of the CPU, in one profile of each build.
+Signing fell from 8.0% to 3.3% of the CPU, in one profile of each build, with the first version.
 
 **The wrong guess** was that this would bring back most of the top rate. It did not: with this change the benchmark was still 10% slower than 0.6.0.

@@ -4,16 +4,15 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import javax.crypto.Mac;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the tags of the frames that go one way on one connection, in their order. It is the UMAC of
- * Black, Halevi, Krawczyk, Krovetz and Rogaway (1999): the keyed hash NH shortens each whole block,
- * and HMAC signs what is left. Two different blocks have the same sums under one key in 2^64, and a
- * forger has one try for each key. See journal/cheaper-signatures.md.
+ * Black, Halevi, Krawczyk, Krovetz and Rogaway (1999): the keyed hash NH shortens each block of a
+ * frame to two sums, and HMAC signs those. Two different blocks have the same sums under one key in
+ * 2^64, and a forger has one try for each key. See journal/cheaper-signatures.md.
  *
  * <pre>
- * HMAC of: | place: 8 | length: 4 | for each whole block, two sums: 16 | the bytes after those |
+ * HMAC of: | place: 8 | length: 4 | for each block, the last filled up with zeros, its sums: 16 |
  * </pre>
  */
 final class Signer {
@@ -24,37 +23,44 @@ final class Signer {
   private static final long UNSIGNED = 0xFFFF_FFFFL;
 
   private final Mac mac;
-
-  /** Made for the first whole block, which most of a fleet's connections never carry. */
-  private int @Nullable [] blockKey;
-
+  private final int[] blockKey = new int[BLOCK_WORDS + 2];
   private long place;
 
   Signer(Mac mac) {
     this.mac = mac;
+    // What a tag signs is longer than these counters, so no tag reveals a part of the key.
+    ByteBuffer bytes = ByteBuffer.allocate(BLOCK_BYTES + mac.getMacLength());
+    for (byte counter = 0; bytes.hasRemaining(); counter++) {
+      bytes.put(mac.doFinal(new byte[] {counter}));
+    }
+    bytes.flip().asIntBuffer().get(blockKey);
   }
 
-  /** The tag of the next frame. It uses up the buffer. */
+  /** The tag of the next frame. */
   byte[] tag(ByteBuffer frame) {
-    int blocks = frame.remaining() / BLOCK_BYTES;
-    ByteBuffer signed = ByteBuffer.allocate(Long.BYTES + Integer.BYTES + blocks * SUMS_BYTES);
+    int whole = frame.remaining() / BLOCK_BYTES;
+    ByteBuffer signed = ByteBuffer.allocate(Long.BYTES + Integer.BYTES + (whole + 1) * SUMS_BYTES);
     signed.putLong(place++).putInt(frame.remaining());
-    if (blocks > 0) {
-      int[] key = blockKey();
-      int[] block = new int[BLOCK_WORDS];
-      IntBuffer words = frame.slice().order(ByteOrder.LITTLE_ENDIAN).asIntBuffer();
-      for (int i = 0; i < blocks; i++) {
-        words.get(block);
-        putSums(block, key, signed);
-      }
+    int[] block = new int[BLOCK_WORDS];
+    IntBuffer words = words(frame);
+    for (int i = 0; i < whole; i++) {
+      words.get(block);
+      putSums(block, signed);
     }
-    mac.update(signed.array());
-    mac.update(frame.position(frame.position() + blocks * BLOCK_BYTES));
-    return mac.doFinal();
+    byte[] last = new byte[BLOCK_BYTES];
+    frame.get(frame.position() + whole * BLOCK_BYTES, last, 0, frame.remaining() % BLOCK_BYTES);
+    words(ByteBuffer.wrap(last)).get(block);
+    putSums(block, signed);
+    return mac.doFinal(signed.array());
+  }
+
+  private static IntBuffer words(ByteBuffer bytes) {
+    return bytes.slice().order(ByteOrder.LITTLE_ENDIAN).asIntBuffer();
   }
 
   /** NH twice, the second time with the key shifted by one pair of words. */
-  private static void putSums(int[] block, int[] key, ByteBuffer to) {
+  private void putSums(int[] block, ByteBuffer to) {
+    int[] key = blockKey;
     long first = 0;
     long second = 0;
     for (int i = 0; i < BLOCK_WORDS; i += 2) {
@@ -64,18 +70,5 @@ final class Signer {
       second += ((one + key[i + 2]) & UNSIGNED) * ((other + key[i + 3]) & UNSIGNED);
     }
     to.putLong(first).putLong(second);
-  }
-
-  /** The HMACs of counters. What a tag signs is longer than a counter, so no tag reveals one. */
-  private int[] blockKey() {
-    if (blockKey == null) {
-      ByteBuffer bytes = ByteBuffer.allocate(BLOCK_BYTES + mac.getMacLength());
-      for (byte counter = 0; bytes.hasRemaining(); counter++) {
-        bytes.put(mac.doFinal(new byte[] {counter}));
-      }
-      blockKey = new int[BLOCK_WORDS + 2];
-      bytes.flip().asIntBuffer().get(blockKey);
-    }
-    return blockKey;
   }
 }

@@ -49,18 +49,19 @@ class SignerTest {
     for (int counter = 0; key.hasRemaining(); counter++) {
       key.put(mac.doFinal(new byte[] {(byte) counter}));
     }
-    ByteBuffer signed = ByteBuffer.allocate(12 + 4 * 8 + 5).putLong(0).putInt(frame.length);
-    for (int from = 0; from < 2 * BLOCK; from += BLOCK) {
+    ByteBuffer signed = ByteBuffer.allocate(12 + 6 * 8).putLong(0).putInt(frame.length);
+    for (int from = 0; from < frame.length; from += BLOCK) {
       signed.putLong(nh(from, key, 0)).putLong(nh(from, key, 8));
     }
-    byte[] expected = mac.doFinal(signed.put(frame, 2 * BLOCK, 5).array());
+    byte[] expected = mac.doFinal(signed.array());
 
     ByteBuffer unaligned = ByteBuffer.allocateDirect(3 + frame.length).put(3, frame).position(3);
     assertThat(new Signer(mac()).tag(unaligned)).isEqualTo(expected);
   }
 
   private long nh(int from, ByteBuffer key, int shift) {
-    ByteBuffer words = ByteBuffer.wrap(frame).order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer words =
+        ByteBuffer.wrap(Arrays.copyOf(frame, 3 * BLOCK)).order(ByteOrder.LITTLE_ENDIAN);
     BigInteger sum = BigInteger.ZERO;
     for (int at = 0; at < BLOCK; at += 8) {
       BigInteger product = BigInteger.ONE;
