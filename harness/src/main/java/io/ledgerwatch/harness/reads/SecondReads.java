@@ -10,13 +10,13 @@ import io.ledgerwatch.audit.judge.Text;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Reads rows of a worker's read again, at the position that their source named. A failover that
@@ -41,11 +41,22 @@ final class SecondReads {
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Given(Place place, long[] keys, LatestRows read, int[] rows, String tail) {
+    /** Takes the keys of the whole read. */
+    static Given of(Place place, long[] all, LatestRows read, int[] rows, String tail) {
+      long[] keys = new long[rows.length];
+      for (int i = 0; i < rows.length; i++) {
+        keys[i] = all[rows[i]];
+      }
+      return new Given(place, keys, read, rows, tail);
+    }
+
     int firstDifference(Rows again) {
-      return IntStream.range(0, rows.length)
-          .filter(i -> !read.values().same(rows[i], again.values(), i))
-          .findFirst()
-          .orElse(-1);
+      for (int i = 0; i < rows.length; i++) {
+        if (!read.values().same(rows[i], again.values(), i)) {
+          return i;
+        }
+      }
+      return -1;
     }
   }
 
@@ -70,21 +81,40 @@ final class SecondReads {
         && store.kind(store.copies().get(source)).oldReads();
   }
 
-  /** Takes some rows of a read that was sent after a moment. It must be able to repeat them. */
-  void take(SuspicionBook.Moment before, long[] keys, LatestRows read, int[] rows) {
-    Map<Place, IntArrayList> byPlace = new LinkedHashMap<>();
-    for (int row : rows) {
-      byPlace.computeIfAbsent(place(read, row), first -> new IntArrayList()).addInt(row);
+  /**
+   * Takes some rows of a read that was sent after a moment. Returns those that it cannot repeat.
+   */
+  int[] take(SuspicionBook.Moment before, long[] keys, LatestRows read, int[] rows) {
+    IntArrayList left = new IntArrayList();
+    for (IntArrayList its : byPlace(read, rows)) {
+      if (canRepeat(read, its.getInt(0))) {
+        Place place = place(read, its.getInt(0));
+        String tail = before.tails().getOrDefault(copy(place).copy(), "");
+        waiting += its.size();
+        askedAt = loop.nanoTime();
+        ask(Given.of(place, keys, read, its.toIntArray(), tail), 0);
+      } else {
+        its.forEachInt(left::addInt);
+      }
     }
-    byPlace.forEach(
-        (place, its) -> {
-          int[] some = its.toIntArray();
-          long[] theirKeys = IntStream.of(some).mapToLong(row -> keys[row]).toArray();
-          String tail = before.tails().getOrDefault(copy(place).copy(), "");
-          waiting += some.length;
-          askedAt = loop.nanoTime();
-          ask(new Given(place, theirKeys, read, some, tail), 0);
-        });
+    return left.toIntArray();
+  }
+
+  /** This runs for a third of all rows, so it makes no object for a row. */
+  private static List<IntArrayList> byPlace(LatestRows read, int[] rows) {
+    List<IntArrayList> places = new ArrayList<>();
+    Int2ObjectHashMap<Long2ObjectHashMap<IntArrayList>> bySource = new Int2ObjectHashMap<>();
+    for (int row : rows) {
+      IntArrayList its =
+          bySource
+              .computeIfAbsent(WorkerReads.source(read, row), first -> new Long2ObjectHashMap<>())
+              .computeIfAbsent(WorkerReads.position(read, row), first -> new IntArrayList());
+      if (its.isEmpty()) {
+        places.add(its);
+      }
+      its.addInt(row);
+    }
+    return places;
   }
 
   boolean isBusy() {
@@ -138,8 +168,7 @@ final class SecondReads {
             Place place = place(read, 0);
             int[] rows =
                 IntStream.range(0, keys.length).filter(i -> place(read, i).equals(place)).toArray();
-            long[] theirKeys = IntStream.of(rows).mapToLong(row -> keys[row]).toArray();
-            convictIfItDiffers(new Given(place, theirKeys, read, rows, ""));
+            convictIfItDiffers(Given.of(place, keys, read, rows, ""));
           }
         });
   }

@@ -124,16 +124,16 @@ public final class WorkerReads {
    * impossible ones.
    */
   private void judge(Sent sent, long[] keys, LatestRows read, int[] rows) {
-    IntArrayList placed = new IntArrayList();
+    IntArrayList possible = new IntArrayList(rows.length, IntArrayList.DEFAULT_NULL_VALUE);
+    for (int row : rows) {
+      if (!isNoBalance(keys, read, row)) {
+        possible.addInt(row);
+      }
+    }
     List<Row> inThePast = new ArrayList<>();
     Set<String> theirSources = new TreeSet<>();
-    for (int row : rows) {
-      if (isNoBalance(keys, read, row)) {
-        continue;
-      }
-      if (secondReads.canRepeat(read, row)) {
-        placed.addInt(row);
-      } else if (!bank.has(keys[row])) {
+    for (int row : secondReads.take(sent.before(), keys, read, possible.toIntArray())) {
+      if (!bank.has(keys[row])) {
         judgeReceipt(keys[row], read, row);
       } else if (hasHistory) {
         balances.take(
@@ -146,7 +146,6 @@ public final class WorkerReads {
       }
     }
     unlisted.take(sent, theirSources, inThePast);
-    secondReads.take(sent.before(), keys, read, placed.toIntArray());
   }
 
   private void takeFromACopy(Sent sent, String copy, long account, long balance) {
