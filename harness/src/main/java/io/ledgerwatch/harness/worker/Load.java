@@ -34,6 +34,8 @@ public interface Load {
   enum Mode {
     /** Open streams and be ready, but draw no transfers. */
     PAUSE,
+    /** The same, and read the slots back, since the audit is in no state to find a loss. */
+    SWEEP,
     RUN,
     /** Draw no more, and close every stream. It is final: any later order to run is a stale one. */
     STOP

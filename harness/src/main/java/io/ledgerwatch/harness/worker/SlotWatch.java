@@ -53,6 +53,10 @@ final class SlotWatch {
     return lacked;
   }
 
+  boolean isWatching() {
+    return watched != null;
+  }
+
   void tick() {
     Lack lack = watched;
     if (lack == null || reading) {

@@ -98,6 +98,11 @@ final class WorkerStream {
     return reached[slot(sequence)];
   }
 
+  /** The sequence number of the last transfer that has committed in each slot. */
+  long[] lastCommits() {
+    return Arrays.stream(reached).filter(one -> one > 0).map(one -> one - 1).toArray();
+  }
+
   /** An acknowledged commit that the log has had no quorum to record. */
   Optional<TransferId> unrecordedCommit() {
     return writer.isWaiting() && lastCommit >= firm && taken[slot(lastCommit)]

@@ -82,11 +82,15 @@ final class WorkerStreams {
             .allMatch(WorkerStream::awaitsAudit);
   }
 
-  Optional<TransferId> unrecordedCommit() {
+  /** Those that have not closed yet. */
+  List<WorkerStream> all() {
     return Stream.concat(
             retired.stream(), workers.stream().flatMap(one -> Stream.ofNullable(one.stream)))
-        .flatMap(stream -> stream.unrecordedCommit().stream())
-        .findFirst();
+        .toList();
+  }
+
+  Optional<TransferId> unrecordedCommit() {
+    return all().stream().flatMap(stream -> stream.unrecordedCommit().stream()).findFirst();
   }
 
   void keepAlive() {

@@ -37,6 +37,7 @@ public final class Workers implements Load {
   private final Pacer pacer;
   private final WorkerHealth health;
   private final SlotWatch slots;
+  private final SlotSweep sweep;
   private final WorkerReads reads;
   private final Pipeline pipeline;
   private Consumer<String> tenths = lines -> {};
@@ -62,6 +63,7 @@ public final class Workers implements Load {
     pacer = new Pacer(spec, store.takesChains(), loop.nanoTime());
     health = new WorkerHealth(loop);
     slots = new SlotWatch(loop, store);
+    sweep = new SlotSweep(loop, store, slots);
     reads = new WorkerReads(spec, loop, store, suspicions);
     pipeline = new Pipeline(spec, loop, store, streams, pacer, book, slots, reads, health);
     loop.every(TICK, this::tick);
@@ -87,6 +89,9 @@ public final class Workers implements Load {
       pacer.pause(now);
     }
     pipeline.trickle().ordered(pacer.runs(now));
+    if (order.mode() == Mode.SWEEP) {
+      sweep.advance(streams.all(), pacer.commits());
+    }
     if (order.heldBack()) {
       pacer.forgetStalls();
     }

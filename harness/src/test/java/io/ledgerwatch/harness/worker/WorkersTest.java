@@ -324,6 +324,25 @@ class WorkersTest {
     assertThat(log.streams).allMatch(stream -> stream.closed);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSweepFindsALostCommitWhoseSlotIsNotUsedAgain(boolean lost) {
+    start(BANK, 500);
+    if (lost) {
+      overruleFirstSlot(Commits.Status.COMMITTED);
+    }
+    order(Mode.RUN, 1);
+    order(Mode.PAUSE, 3);
+    assertThat(workers.status().lacked()).isNull();
+    long drawn = log.recorded();
+
+    order(Mode.SWEEP, 3);
+
+    assertThat(workers.status().lacked())
+        .isEqualTo(lost ? new TransferId(Streams.ofSlotKey(firstSlot()), 0) : null);
+    assertThat(log.recorded()).isEqualTo(drawn);
+  }
+
   @Test
   void aSlotThatCatchesUpIsNoLongerReported() {
     start(BANK, 500);
