@@ -55,6 +55,7 @@ public record Wiring(
           .add(RunSpec.class, "checks", List.of())
           .add(RunSpec.class, "keepsReceipts", false)
           .add(RunSpec.class, "writesDifferences", false)
+          .add(RunSpec.class, "heapBytes", RunSpec.USUAL_HEAP_BYTES)
           .add(RunSpec.class, "likelyRate", 0L)
           .add(RunSpec.class, "readsEverySlot", false)
           .add(RunSpec.class, "startUp", RunSpec.ONE_MACHINE_START_UP)

@@ -2,6 +2,7 @@ package io.ledgerwatch.cli.plan;
 
 import io.ledgerwatch.api.Ingredient;
 import io.ledgerwatch.cli.plan.Node.Role;
+import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -51,24 +52,28 @@ public record Topology(List<Node> nodes) {
   /** All that harness nodes are told of the plan. */
   public RunSpec spec(Plan plan) {
     List<String> logs = names(Role.LOG);
-    return new RunSpec(
-            plan.bank(),
-            streams(plan),
-            plan.load().rate(),
-            Footprint.likelyRate(plan),
-            plan.duration(),
-            plan.harness().auditDelay(),
-            plan.harness().keepLog(),
-            plan.pass().minLoad(),
-            plan.pass().maxPause(),
-            plan.fleet() == null ? RunSpec.ONE_MACHINE_START_UP : RunSpec.FLEET_START_UP,
-            names(Role.WORKER),
-            IntStream.range(0, logs.size() / 3)
-                .mapToObj(i -> logs.subList(3 * i, 3 * i + 3))
-                .toList(),
-            names(Role.AUDITOR))
-        .checking(plan.checks())
-        .writing(plan.store().style().writesDifferences() || isSpelled(plan));
+    RunSpec spec =
+        new RunSpec(
+                plan.bank(),
+                streams(plan),
+                plan.load().rate(),
+                Footprint.likelyRate(plan),
+                plan.duration(),
+                plan.harness().auditDelay(),
+                plan.harness().keepLog(),
+                plan.pass().minLoad(),
+                plan.pass().maxPause(),
+                plan.fleet() == null ? RunSpec.ONE_MACHINE_START_UP : RunSpec.FLEET_START_UP,
+                names(Role.WORKER),
+                IntStream.range(0, logs.size() / 3)
+                    .mapToObj(i -> logs.subList(3 * i, 3 * i + 3))
+                    .toList(),
+                names(Role.AUDITOR))
+            .checking(plan.checks())
+            .writing(plan.store().style().writesDifferences() || isSpelled(plan));
+    Role holder = Roster.of(spec).isLarge() ? Role.AUDITOR : Role.LOG;
+    Node first = nodes.stream().filter(node -> node.role() == holder).findFirst().orElseThrow();
+    return spec.holding(Footprint.of(plan, first).maxHeapBytes());
   }
 
   /** A spelling may add the difference, whatever the plan's style. */

@@ -26,6 +26,11 @@ final class CommitCurve {
     counts.headMap(now - keptNanos).clear();
   }
 
+  /** Takes a rate from before the count began for the highest of late. */
+  void presume(double perSecond) {
+    highest = perSecond;
+  }
+
   /** Whether the count had begun by then. */
   boolean knows(long nanos) {
     return counts.firstKey() < nanos;

@@ -168,7 +168,7 @@ public final class Pacing {
    * for the plan's delay.
    */
   private long mostUnverified() {
-    return Runtime.getRuntime().maxMemory()
+    return spec.heapBytes()
             / (large ? JOINED_BYTES_PER_TRANSFER : 2 * LOGGED_BYTES_PER_TRANSFER)
             * spec.logGroups().size()
         + (spec.rate() == 0 ? spec.likelyRate() : spec.rate()) * spec.auditDelay().toSeconds();

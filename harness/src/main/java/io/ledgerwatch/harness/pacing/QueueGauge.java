@@ -71,13 +71,15 @@ final class QueueGauge implements Gauge {
   private boolean copyIsSlow;
 
   /**
-   * What a stage lags by when a leader first sees it is not that leader's backlog.
+   * What a stage lags by when a leader first sees it is no backlog, unless it was one for the last.
    *
+   * @param inherited the seconds of that earlier backlog
    * @param presumed the rate that it is taken to carry
    * @param startsCold whether its first seconds of lag are to be overlooked
    */
   QueueGauge(
       Stage first,
+      double inherited,
       CommitCurve commits,
       Duration delay,
       double presumed,
@@ -90,7 +92,7 @@ final class QueueGauge implements Gauge {
     seenAt = now;
     steppedAt = now;
     cold = startsCold ? COLD_SECONDS : 0;
-    excused = seconds(first.lagNanos());
+    excused = Math.max(0, seconds(first.lagNanos()) - (inherited > 0 ? inherited + base : 0));
     stoodStill = excused;
     steps.add(new Step(now, first.reachedAt()));
   }

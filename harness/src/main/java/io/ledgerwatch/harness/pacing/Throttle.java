@@ -46,6 +46,12 @@ final class Throttle {
   /** A plan that has been met for this long is within reach. */
   private static final long REACHED_MILLIS = 5000;
 
+  /** A shorter backlog comes and goes at any rate. */
+  private static final long QUEUED_MILLIS = 1000;
+
+  /** That keeps the brake on. A longer backlog is more likely a stall of the last leader itself. */
+  private static final long MOST_INHERITED_MILLIS = 4000;
+
   private static final Duration JUST_NOW = Duration.ofMillis(500);
   private static final Duration LATELY = Duration.ofSeconds(3);
 
@@ -56,6 +62,7 @@ final class Throttle {
   private final Duration delay;
   private final double presumed;
   private final boolean startsCold;
+  private final Pace before;
   private final CommitCurve commits = new CommitCurve(OLDEST_WORK);
   private final Map<String, Gauge> gauges = new HashMap<>();
   private final SnapshotGauge snapshots;
@@ -72,6 +79,7 @@ final class Throttle {
   /** Goes on from what an earlier leader saw. */
   Throttle(RunSpec spec, Pace before, long now) {
     planned = spec.rate() == 0 ? UNLIMITED : spec.rate();
+    this.before = before;
     delay = spec.auditDelay();
     snapshots = new SnapshotGauge(commits, now);
     reads = new ReadGauge(commits, now);
@@ -86,6 +94,11 @@ final class Throttle {
             : Math.max(inheritedRate(before), firstRate(spec) / StageRate.MOST_GAIN);
     startsCold = first && granted >= planned;
     presumed = startsCold ? planned : first ? granted / StageRate.MOST_GAIN : granted;
+    if (hadAQueue(before)) {
+      // Its own count is too short to say from what rate it must cut.
+      long last = before.grantedPerSecond() > 0 ? before.grantedPerSecond() : spec.rate();
+      commits.presume((double) last);
+    }
   }
 
   /** A delayed audit proves nothing for longer than can be made up, so the plan is believed. */
@@ -94,6 +107,11 @@ final class Throttle {
     return blind && spec.rate() > 0 && spec.rate() <= spec.likelyRate()
         ? UNLIMITED
         : Math.max(LEAST_FIRST_RATE, spec.likelyRate() * FIRST_SHARE);
+  }
+
+  /** Whether the last leader has left work that waits. */
+  private static boolean hadAQueue(Pace before) {
+    return before.backlogMillis() > QUEUED_MILLIS;
   }
 
   /** The last thing that a leader does may be to brake, for the trouble that then unseats it. */
@@ -178,9 +196,12 @@ final class Throttle {
   }
 
   private Gauge gauge(Stage first, long now) {
+    long lagged = hadAQueue(before) ? before.lagMillis().getOrDefault(first.name(), 0L) : 0;
+    double inherited =
+        Math.min(lagged, Math.min(before.backlogMillis(), MOST_INHERITED_MILLIS)) / 1e3;
     return first.snapshots()
         ? snapshots
-        : new QueueGauge(first, commits, delay, presumed, startsCold, now);
+        : new QueueGauge(first, inherited, commits, delay, presumed, startsCold, now);
   }
 
   /** The stages of a window wait for each other. If each learned alone, each would cut the load. */
