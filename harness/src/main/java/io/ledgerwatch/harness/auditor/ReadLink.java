@@ -11,6 +11,7 @@ import io.ledgerwatch.audit.WrongReads;
 import io.ledgerwatch.audit.borrowed.EarlierSlots;
 import io.ledgerwatch.audit.exhibit.ReadsExhibit;
 import io.ledgerwatch.audit.workload.Bank;
+import io.ledgerwatch.harness.Roster;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.facts.Duty;
 import io.ledgerwatch.harness.facts.FactKeeper;
@@ -40,6 +41,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes what readers and workers suspect into an auditor's facts, and files what is proven. */
@@ -106,8 +108,10 @@ final class ReadLink implements Readers.Listener {
   }
 
   /** Starts this node's readers, on a loop that nothing else holds up. */
-  void start(RunSpec spec, Network network, Loop own, RunTime time) {
-    InstantSource clock = () -> now(time);
+  void start(RunSpec spec, Network network, Loop own, RunTime time, BooleanSupplier leads) {
+    TimeLag lag = new TimeLag(network, loop, time, Roster.of(spec).candidates(), leads);
+    loop.every(PERIOD, () -> lag.tick(keeper.view().leader()));
+    InstantSource clock = () -> now(time, lag);
     keeper.learn(Facts.of(Owed.duty(Duty.READS, store.copies())));
     keeper.learn(Facts.of(Reading.NONE));
     keeper.learn(Facts.of(Reading.owedFor(spec.duration())));
@@ -123,6 +127,7 @@ final class ReadLink implements Readers.Listener {
                     store,
                     feeds::has,
                     clock.withZone(ZoneOffset.UTC),
+                    () -> lag.millis().orElse(0),
                     () -> due,
                     () -> underLoad,
                     book,
@@ -164,11 +169,11 @@ final class ReadLink implements Readers.Listener {
   }
 
   /** The run's own time, which no fault of a wall clock moves; the epoch until it is known. */
-  private Instant now(RunTime time) {
+  private Instant now(RunTime time, TimeLag lag) {
     Instant start = loadStartedAt;
     // After every node has been down, the time from a disk would hide for how long.
-    // A read that is dated by old word would likewise seem to lie within its copy's outage.
-    long millis = time.mayBeStale() || !time.isSettled() ? RunTime.UNKNOWN : time.best();
+    // A read that is dated by late word would likewise seem to lie within its copy's outage.
+    long millis = time.mayBeStale() || lag.millis().isEmpty() ? RunTime.UNKNOWN : time.best();
     return start == null || millis == RunTime.UNKNOWN ? Instant.EPOCH : start.plusMillis(millis);
   }
 

@@ -60,7 +60,7 @@ public record AreaReading(
    * Some sweeps in a row, in epoch milliseconds: the load's start plus the run's time. A single
    * sweep ends after the time that it covers, so its {@code from} is later than its {@code to}.
    *
-   * @param from when the first sweep ended
+   * @param from the latest time at which the first sweep can have ended
    * @param to the time up to which the last sweep covers the copy
    * @param gap the longest time from what one sweep covers to the end of the next sweep
    */

@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -98,6 +99,7 @@ public final class Readers {
   private final Store store;
   private final Predicate<String> hasFeed;
   private final Clock clock;
+  private final LongSupplier lagMillis;
   private final Supplier<Optional<Reading>> due;
   private final BooleanSupplier underLoad;
   private final SuspicionBook book;
@@ -117,6 +119,7 @@ public final class Readers {
    * @param store as its adapter gives it
    * @param hasFeed whether this node has a copy's feed open anyway
    * @param clock the same on every node; the epoch while it is not known
+   * @param lagMillis how far that clock can be behind
    * @param due what the node knows to have been read, from the time that every account has its
    *     opening balance to the run's end
    */
@@ -127,6 +130,7 @@ public final class Readers {
       Store store,
       Predicate<String> hasFeed,
       Clock clock,
+      LongSupplier lagMillis,
       Supplier<Optional<Reading>> due,
       BooleanSupplier underLoad,
       SuspicionBook book,
@@ -141,6 +145,7 @@ public final class Readers {
     this.store = store;
     this.hasFeed = hasFeed;
     this.clock = clock;
+    this.lagMillis = lagMillis;
     this.due = due;
     this.listener = listener;
     tickedAt = loop.nanoTime();
@@ -240,7 +245,8 @@ public final class Readers {
       Area area = areas.get(number);
       if (mayRead(area)) {
         BooleanSupplier feed = () -> hasFeed.test(area.copy());
-        Sweeps sweeps = new Sweeps(area, book.origin(), clock, loop::nanoTime, underLoad);
+        Sweeps sweeps =
+            new Sweeps(area, book.origin(), clock, lagMillis, loop::nanoTime, underLoad);
         turns.put(
             number,
             new Turn(

@@ -32,6 +32,7 @@ final class Sweeps {
 
   private final String origin;
   private final Clock clock;
+  private final LongSupplier lagMillis;
   private final LongSupplier nanoTime;
   private final BooleanSupplier underLoad;
   private final int partitions;
@@ -65,10 +66,17 @@ final class Sweeps {
   private boolean askedHere;
 
   /** {@code process} must differ between all nodes, and between the processes of one. */
-  Sweeps(Area area, String process, Clock clock, LongSupplier nanoTime, BooleanSupplier underLoad) {
+  Sweeps(
+      Area area,
+      String process,
+      Clock clock,
+      LongSupplier lagMillis,
+      LongSupplier nanoTime,
+      BooleanSupplier underLoad) {
     this.nanoTime = nanoTime;
     this.underLoad = underLoad;
     this.clock = clock;
+    this.lagMillis = lagMillis;
     origin = process + " " + area.copy();
     partitions = area.partitions().size();
     known = AreaReading.none(area.copy());
@@ -291,7 +299,9 @@ final class Sweeps {
     learn(
         new AreaReading(
             known.copy(),
-            swept ? List.of(new AreaReading.Stretch(now, covered, 0)) : List.of(),
+            swept
+                ? List.of(new AreaReading.Stretch(now + lagMillis.getAsLong(), covered, 0))
+                : List.of(),
             0,
             // It moves even if an earlier reader's clock was ahead, as the leader's sign of life.
             now < known.askedAt() ? known.askedAt() + 1 : now,

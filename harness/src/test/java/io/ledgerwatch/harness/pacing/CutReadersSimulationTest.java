@@ -103,6 +103,7 @@ class CutReadersSimulationTest {
             store.connect(node, new Cores(world, 1)),
             copy -> false,
             time.withZone(ZoneOffset.UTC),
+            () -> 0,
             () -> Optional.of(Reading.NONE),
             () -> true,
             new SuspicionBook(name, Suspicions.NONE, all -> assertThat(all.open()).isEmpty()),

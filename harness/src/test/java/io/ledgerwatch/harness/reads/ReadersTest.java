@@ -68,6 +68,7 @@ class ReadersTest {
   private MisreadStore store;
   private long sequence;
   private long verified;
+  private long clockLagMillis;
   private long loadWaitsUntil;
   private boolean sharded = true;
   private int accountShards = 2;
@@ -101,6 +102,7 @@ class ReadersTest {
 
   private void startNode(String name) {
     SimNode node = world.start(name);
+    long lag = clockLagMillis;
     readers.put(
         name,
         new Readers(
@@ -109,7 +111,8 @@ class ReadersTest {
             node,
             store.connect(node),
             copy -> name.equals(feedOwner),
-            time.withZone(ZoneOffset.UTC),
+            InstantSource.offset(time, Duration.ofMillis(-lag)).withZone(ZoneOffset.UTC),
+            () -> lag,
             () -> Optional.of(facts),
             () -> underLoad,
             new SuspicionBook(name, Suspicions.NONE, all -> saved(name, all)),
@@ -595,6 +598,18 @@ class ReadersTest {
     run(2000);
     Reading all = readers.get("auditor-2").reading().merge(launchers);
     assertThat(all.counts(Instant.EPOCH).longestUnreadMillis()).isBetween(8500L, 9000L);
+  }
+
+  @Test
+  void itIsNotShortenedByReadersWhoseWordOfTheTimeIsAlwaysLate() {
+    start(1, CopyKind.MEMBER, false);
+    NODES.forEach(node -> world.node(node).kill());
+    run(5000);
+    clockLagMillis = 2000;
+    NODES.forEach(this::startNode);
+    run(2000);
+
+    assertThat(unreadOf("replica-1")).isBetween(5000L, 6000L);
   }
 
   @ParameterizedTest
