@@ -149,6 +149,7 @@ final class HistoryReader implements Reader {
   @Override
   public void stop() {
     stopped = true;
+    tallies.end();
   }
 
   @Override

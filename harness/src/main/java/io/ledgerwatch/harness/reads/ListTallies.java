@@ -101,6 +101,7 @@ final class ListTallies {
   private long skips;
   private boolean hasHeartbeat;
   private boolean busy;
+  private boolean ended;
 
   ListTallies(
       RunSpec spec,
@@ -132,6 +133,7 @@ final class ListTallies {
     held.clear();
     lastEnd = 0;
     skips++;
+    flush();
   }
 
   /** From where a successor must list, if it is to go on from this position at the latest. */
@@ -272,11 +274,27 @@ final class ListTallies {
   }
 
   private void tell(Listing listing) {
-    Listing all = untold != null && untold.isContinuedBy(listing) ? untold.and(listing) : listing;
-    boolean waits = oneOfAFleet && all.stretch().end().ordinal() % WINDOWS_TOLD_IN_A_FLEET != 0;
-    untold = waits ? all : null;
-    if (!waits) {
-      sink.accept(List.of(all));
+    if (untold != null && untold.isContinuedBy(listing)) {
+      untold = untold.and(listing);
+    } else {
+      flush();
+      untold = listing;
+    }
+    if (!oneOfAFleet || ended || listing.stretch().end().ordinal() % WINDOWS_TOLD_IN_A_FLEET == 0) {
+      flush();
+    }
+  }
+
+  /** The reader takes no further step, so nothing waits for later windows any more. */
+  void end() {
+    ended = true;
+    flush();
+  }
+
+  private void flush() {
+    if (untold != null) {
+      sink.accept(List.of(untold));
+      untold = null;
     }
   }
 

@@ -1255,6 +1255,31 @@ class ReadersTest {
         .allMatch(one -> one.stretch().parts() == 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFleetsReaderTellsWhatItHasSavedUpBeforeItSkipsOrGivesWay(boolean givesWay) {
+    accountShards = 6;
+    spec = Specs.of(BANK, 1, 500, 1, 1, 18);
+    startIdle(new CopyState("first", "", "", 0), CopyKind.MEMBER);
+    List<String> usual = Roster.of(spec).relayed();
+    String late = usual.get(usual.size() - 1);
+    usual.stream().filter(node -> !node.equals(late)).forEach(this::startNode);
+    run(2000);
+    world.runUntil(() -> sequence % 8 == 5, Duration.ofSeconds(5));
+    world.node("leader").kill();
+    run(1000);
+    listed.clear();
+
+    if (givesWay) {
+      startNode(late);
+    } else {
+      store.takeBack(store.newest() - 1);
+    }
+    run(1000);
+
+    assertThat(listed).anyMatch(one -> one.stretch().end().ordinal() == sequence);
+  }
+
   @Test
   void everySecondThatWasPassedOverIsStillOwed() {
     AreaReading behind =
