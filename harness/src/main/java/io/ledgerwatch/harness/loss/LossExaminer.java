@@ -29,6 +29,7 @@ import io.ledgerwatch.harness.facts.Overdue;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.facts.Shown;
 import io.ledgerwatch.harness.facts.SurvivingSlots;
+import io.ledgerwatch.harness.facts.Tails;
 import io.ledgerwatch.harness.facts.WorkDone;
 import io.ledgerwatch.harness.loss.LossCount.Found;
 import io.ledgerwatch.harness.search.SlotReader;
@@ -593,6 +594,21 @@ public final class LossExaminer implements Examiner {
     return found.position() == 0 || found.position() > fork.builtOn().floor();
   }
 
+  /**
+   * Whether a member alone has the heartbeats that the others lack, and gives no token to tell a
+   * failover from its having gone back first.
+   */
+  private boolean mayHaveBeatAlone(String copy, List<Look> looks) {
+    ForkSides sides = sides();
+    List<String> intact =
+        looks.stream()
+            .filter(look -> writers.contains(look.copy()) && sides.isIntact(look.shown()))
+            .map(Look::copy)
+            .toList();
+    return intact.equals(List.of(copy))
+        && keeper.facts().part(Tails.NONE).tokens().getOrDefault(copy, "").isEmpty();
+  }
+
   /** Ends a look that names no lost transfer. A fork is filed all the same, with these totals. */
   private void noneNamed(
       IntentLogReader.Loss totals,
@@ -612,6 +628,7 @@ public final class LossExaminer implements Examiner {
             .map(
                 look ->
                     new Slot(look.copy(), placed.test(look) && !sides.isIntact(look.shown()), null))
+            .map(slot -> mayHaveBeatAlone(slot.copy(), looks) ? slot.perhapsTakenAlone() : slot)
             .toList();
     boolean everyCopy = looks.stream().filter(placed).count() == layout.copies().size();
     // A copy that is away may share in a fork, or hold a disputed transfer.
