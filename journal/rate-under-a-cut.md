@@ -42,6 +42,19 @@ Each cell gives the share of the full rate in the two halves of the cut and in t
 
 The shares of a core leave out the second list. The limit of the last case is 83%. The substitutes are not in this simulation, so their gain has not been measured by itself.
 
+## On 300 machines
+
+Each row is one run, and each ran on other machines. The second set was slower with no fault too, and its build has other changes besides these. So the rows show a shape, and not what these changes gain.
+The rates are millions of committed transfers a second, from the report's timeline.
+
+| build | the 10 s before | each 10 s of the cut | each 10 s after it | 70 s of load took | longest unread | the slowest stage |
+|---|---|---|---|---|---|---|
+| before | 1.69 | 1.27, 1.14, 0.61 | 0.90, 0.73, 0.92 | 130 s | 28.5 s | reads of single rows |
+| after | 1.11 | 0.80, 1.13, 0.78 | 1.41, 1.17, 1.19 | 83 s | 7.7 s | history of one copy |
+
+The rate stayed above half in that run. **The aim of 3 s unread was missed.** With no fault at all, the same machines left an area unread for 4.2 s, so a reader whose core is full can miss that aim by itself.
+The successor also needed 15 s to catch up on history, and it called one auditor slow again and again after the cut. A history moves only when its auditor is lost, and not when that machine is slow. That is probably the next thing to change.
+
 ## What failed, or was not built
 
 - **Scattering each area's backers** over the fleet would spread a row of lost nodes with no further rule. But neighbours in the ring keep their links warm by their beats. On a cold link a successor's first beat is up to 0.7 s late, and all the other backers would take over too.
