@@ -72,7 +72,7 @@ It also advised more accounts whenever many attempts had aborted, even if the st
 
 ### PostgreSQL behind 250 ms
 
-This does not hold. A run commits 3 transfers a second, and its close makes headway so slowly that it goes on for minutes. The audit first waits for the two threads that ask each copy for its position and tokens, at up to four round trips a question.
+[It passes now](stopped-closes.md). At the time it did not hold. A run commits 3 transfers a second, and its close makes headway so slowly that it goes on for minutes. The audit first waits for the two threads that ask each copy for its position and tokens, at up to four round trips a question.
 We let callers share an answer, as the journal's store does. The wait then moved to the 16 threads that read history, each of which asks the catalogue several times, and the run was no quicker. So that change was dropped. The cure is one round trip for each question.
 
 ## The lead auditor
