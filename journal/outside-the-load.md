@@ -16,7 +16,7 @@ On 300 one-core machines the main job took 105 s for 60 s of load, and `"max"` w
 
 ## What was changed
 
-**Hosts leave when all have said their last word.** A launcher that has heard the ending and ended its faults sets its bit in `FaultRecords`. The bits travel in the same slice as the launchers' reasons, so whoever has a host's bit has what that host holds against a pass. Once all bits are set, a host stays one more second, in which the others learn that too. The timer remains for hosts that are missing, and for a fault that is not known to have ended. A second round of bits, for "I know that all have spoken", was rejected: it takes as long as that second, and leaves the same question open one level up.
+**Hosts leave when all have said their last word.** A launcher that has heard the ending and ended its faults sets its bit in `FaultRecords`. The bits travel in the same slice as the launchers' reasons, so whoever has a host's bit has what that host holds against a pass. Once all bits are set, and an auditor has taken its own, a host stays one more second, in which the others learn that too. At first the last host counted its own bit before any auditor had it, which a model reviewer found by reading: one failed poll could then have lost its reasons. The timer remains for hosts that are missing, and for a fault that is not known to have ended. A second round of bits, for "I know that all have spoken", was rejected: it takes as long as that second, and leaves the same question open one level up.
 
 **Launchers ask often near the end.** Their slow period was chosen when all of them asked a few auditors. A large fleet has a hundred contacts, so while a leader works each launcher can ask five times a second. While none works every poll also goes to the candidates, so the slow period now follows their number. On 1,000 hosts it is 2 s and not 5, and the timer for a missing host is 10 s and not 19.
 

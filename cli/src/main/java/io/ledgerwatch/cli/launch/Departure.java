@@ -20,6 +20,7 @@ final class Departure {
   private final Duration toSpread;
   private FaultRecords last = FaultRecords.NONE;
   private long changedAtNanos;
+  private boolean told;
 
   /**
    * Begins to wait.
@@ -34,19 +35,25 @@ final class Departure {
     changedAtNanos = nowNanos;
   }
 
+  /** Says that an auditor with a working leader has taken this host's last word. */
+  synchronized void told(long nowNanos) {
+    changedAtNanos = told ? changedAtNanos : nowNanos;
+    told = true;
+  }
+
   /**
    * Whether the launchers have had nothing new to say for long enough. Once all have said their
    * last word, that is only the time in which the others learn of it too.
    *
    * @param owed whether a fault is not known to have been applied and ended
    */
-  boolean isDue(FaultRecords known, BooleanSupplier owed, long nowNanos) {
+  synchronized boolean isDue(FaultRecords known, BooleanSupplier owed, long nowNanos) {
     if (!last.equals(known)) {
       last = known;
       changedAtNanos = nowNanos;
     }
     Duration quiet = Duration.ofNanos(nowNanos - changedAtNanos);
-    return quiet.compareTo(known.countLastWords() == hosts ? toSpread : linger) > 0
+    return quiet.compareTo(told && known.countLastWords() == hosts ? toSpread : linger) > 0
         && (quiet.compareTo(linger.plus(PATIENCE)) > 0 || !owed.getAsBoolean());
   }
 }

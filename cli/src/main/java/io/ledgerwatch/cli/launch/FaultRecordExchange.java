@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Passes the launchers' deeds and reasons between the hosts of a fleet, through the auditors, and
@@ -96,7 +97,12 @@ final class FaultRecordExchange {
     Departure departure =
         new Departure(hosts.size(), site.linger(), site.polling().nearTheEnd(), System.nanoTime());
     do {
-      tick();
+      tick(
+          answer -> {
+            if (answer.state().reachesStore()) {
+              departure.told(System.nanoTime());
+            }
+          });
     } while (!interrupt.happened() && !departure.isDue(book.known(), owed, System.nanoTime()));
     asking.join();
   }
@@ -115,8 +121,12 @@ final class FaultRecordExchange {
 
   /** Lets a moment pass, and polls if that is due. */
   void tick() {
+    tick(answer -> {});
+  }
+
+  private void tick(Consumer<Known> answered) {
     if (site.host() != null && isDue()) {
-      asking = poll().thenAcceptAsync(answer -> answer.ifPresent(this::hear));
+      asking = poll().thenAcceptAsync(answer -> answer.ifPresent(answered.andThen(this::hear)));
     }
     LockSupport.parkNanos(TICK.toNanos());
   }

@@ -22,6 +22,7 @@ class DepartureTest {
   }
 
   private boolean isDue(FaultRecords known, boolean owed, long millis) {
+    departure.told(0);
     return departure.isDue(known, () -> owed, Duration.ofMillis(millis).toNanos());
   }
 
@@ -30,6 +31,18 @@ class DepartureTest {
     assertThat(isDue(lastWordsOf(HOSTS), false, 500)).isFalse();
     assertThat(isDue(lastWordsOf(HOSTS), false, 1400)).isFalse();
     assertThat(isDue(lastWordsOf(HOSTS), false, 1600)).isTrue();
+  }
+
+  @Test
+  void theLastHostToSpeakStaysUntilAnAuditorHasTakenItsWord() {
+    FaultRecords all = lastWordsOf(HOSTS);
+    long second = Duration.ofSeconds(1).toNanos();
+    assertThat(departure.isDue(all, () -> false, 0)).isFalse();
+    assertThat(departure.isDue(all, () -> false, 3 * second)).isFalse();
+    departure.told(3 * second);
+    assertThat(departure.isDue(all, () -> false, 4 * second)).isFalse();
+    departure.told(4 * second);
+    assertThat(departure.isDue(all, () -> false, 4 * second + 1)).isTrue();
   }
 
   @Test
