@@ -5,10 +5,13 @@ import io.ledgerwatch.audit.ReasonCode;
 import io.ledgerwatch.cli.node.Doors.Sign;
 import io.ledgerwatch.cli.node.Panel;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,7 @@ public final class Desertion {
   private final Panel panel;
   private final List<String> others;
   private final Function<String, Sign> knock;
+  private final Executor threads;
   private final LongSupplier nanoTime;
   private volatile long ledAtNanos;
   private volatile boolean certain;
@@ -39,8 +43,10 @@ public final class Desertion {
       String host,
       List<String> hostsWithNodes,
       Function<String, Sign> knock,
+      Executor threads,
       LongSupplier nanoTime) {
     this.knock = knock;
+    this.threads = threads;
     this.nanoTime = nanoTime;
     panel = Panel.of(host, hostsWithNodes);
     others = panel.hosts().subList(1, panel.hosts().size());
@@ -57,13 +63,14 @@ public final class Desertion {
   /** Why this host must give up now, if it must. Any thread may call it. */
   public Optional<Reason> reason() {
     String text =
-        "This host was cut off, and the others have since left. `collect` has the run's verdict.";
+        "Most other hosts were out of reach, and now run no nodes. If the run has ended, `collect` has its verdict.";
     return Optional.of(new Reason(ReasonCode.NO_LEADER, text)).filter(any -> certain);
   }
 
   /**
    * Call it about once a second, on a thread that may wait. It tries one host, since a whole fleet
-   * does this while its store is down, and the others only if that one may have left.
+   * does this while its store is down, and the others only if that one is out of reach or may have
+   * left.
    */
   public void look() {
     if (nanoTime.getAsLong() - ledAtNanos < UNLED_NANOS || others.isEmpty()) {
@@ -74,29 +81,26 @@ public final class Desertion {
     }
     if (idleSinceNanos == null) {
       Sign sign = knock.apply(others.get(Math.floorMod(turn++, others.size())));
-      wasCutOff |= sign == Sign.OUT_OF_REACH;
+      wasCutOff = wasCutOff || (sign == Sign.OUT_OF_REACH && areMost(sign));
       if (!wasCutOff || sign != Sign.IDLE) {
         return;
       }
     }
     long now = nanoTime.getAsLong();
-    Long since = areMostIdle() ? Objects.requireNonNullElse(idleSinceNanos, now) : null;
+    Long since = areMost(Sign.IDLE) ? Objects.requireNonNullElse(idleSinceNanos, now) : null;
     idleSinceNanos = since;
     certain = since != null && now - since >= IDLE_NANOS;
   }
 
-  /** It tries only as many as it takes to know. */
-  private boolean areMostIdle() {
-    List<String> idle = new ArrayList<>();
-    List<String> mayBeIdle = new ArrayList<>(others);
-    for (int i = 0; !panel.isQuorum(idle) && panel.isQuorum(mayBeIdle); i++) {
-      String other = others.get(i);
-      if (knock.apply(other) == Sign.IDLE) {
-        idle.add(other);
-      } else {
-        mayBeIdle.remove(other);
-      }
-    }
-    return panel.isQuorum(idle);
+  /** It tries them all at once, since each that is out of reach takes seconds to tell. */
+  private boolean areMost(Sign sign) {
+    Map<String, CompletableFuture<Sign>> signs = new HashMap<>();
+    others.forEach(
+        other ->
+            signs.put(other, CompletableFuture.supplyAsync(() -> knock.apply(other), threads)));
+    return panel.isQuorum(
+        others.stream()
+            .filter(other -> Objects.requireNonNull(signs.get(other)).join() == sign)
+            .toList());
   }
 }

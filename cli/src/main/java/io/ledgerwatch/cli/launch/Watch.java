@@ -147,7 +147,11 @@ final class Watch {
                 host -> {
                   Doors doors = new Doors(Wiring.read(deployment.folder()));
                   return new Desertion(
-                      host, doors.hostsWithNodes(), doors::knock, System::nanoTime);
+                      host,
+                      doors.hostsWithNodes(),
+                      doors::knock,
+                      task -> Threads.daemons("knock").newThread(task).start(),
+                      System::nanoTime);
                 });
     timeNote = new TimeNote(deployment.folder(), observer.time(), InstantSource.system());
   }

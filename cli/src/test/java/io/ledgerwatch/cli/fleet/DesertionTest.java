@@ -13,13 +13,18 @@ class DesertionTest {
   private static final Set<String> BEYOND = Set.of("c", "d", "e", "f");
 
   private Sign beyond = Sign.LISTENS;
+  private String longDead = "";
   private long nanos;
   private int knocks;
   private final Desertion desertion =
-      new Desertion("a", List.of("a", "b", "c", "d", "e", "f"), this::knock, () -> nanos);
+      new Desertion(
+          "a", List.of("a", "b", "c", "d", "e", "f"), this::knock, Runnable::run, () -> nanos);
 
   private Sign knock(String host) {
     knocks++;
+    if (host.equals(longDead)) {
+      return Sign.OUT_OF_REACH;
+    }
     return BEYOND.contains(host) ? beyond : Sign.LISTENS;
   }
 
@@ -53,6 +58,12 @@ class DesertionTest {
     assertThat(givesUpWhile(Sign.IDLE, 7)).isFalse();
     assertThat(givesUpWhile(Sign.LISTENS, 1)).isFalse();
     assertThat(givesUpWhile(Sign.IDLE, 7)).isFalse();
+  }
+
+  @Test
+  void oneHostThatIsOutOfReachIsNoCut() {
+    longDead = "b";
+    assertThat(givesUpWhile(Sign.IDLE, 600)).isFalse();
   }
 
   @Test
