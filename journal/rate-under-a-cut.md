@@ -25,7 +25,7 @@ The code showed one more cost. A fleet's readers never asked for the copy's toke
 - **Positions.** Readers share the spans of positions that have been read back. A gap between two spans is a backlog for whoever reads next.
 - **Substitutes.** The lead auditor gives each lost auditor a substitute of its own, first from those that read no history.
 - **The gauge.** A turn in which the load waited lowers its estimate by a fifth at most. The rise grows from a tenth to nearly double in five turns, and a cut first takes the last steep rise back.
-- **Tokens.** Under a heavy load a fleet's reader asks for the tokens once for each heartbeat, as readers on one machine do. The first list then always stands, which is the stricter rule. Every row is still listed by a reader and by the audit, and read back as before.
+- **Tokens.** Under a heavy load, a reader whose node has several areas asks for the tokens once for each heartbeat, as readers on one machine do. The first list then always stands, which is the stricter rule. Every row is still listed by a reader and by the audit, and read back as before.
 
 ## What each gained
 
@@ -59,9 +59,10 @@ The successor also needed 15 s to catch up on history, and it called one auditor
 
 - **Scattering each area's backers** over the fleet would spread a row of lost nodes with no further rule. But neighbours in the ring keep their links warm by their beats. On a cold link a successor's first beat is up to 0.7 s late, and all the other backers would take over too.
 - **Letting any slow reader yield all its areas** left nodes idle while their neighbours had two or three, also after the cut had healed.
+- **Tokens for every reader** was the first version, and the one in both tables. The reference store's tokens include a call to the nodes that order commits. In a run with no fault, their leader was 99% busy, where 0.6.0 had left it at 74% on the same machines, and the rate was a quarter lower. That build had other changes too, so the cause is not proven. The narrower rule has not run on 300 machines.
 - **A wrong guess:** that 28 s unread meant that no reader had been left for some area. The round figures gave it away.
 - **A move still costs a catch-up** of a second or two of changes, during which workers may wait. When all nodes are overloaded, moves only add to that, which is the 6.2 s in the last row. A successor that starts at the newest commit, while its predecessor finishes, would end that. It was not built.
 
 ## What it costs
 
-Each area's record is about 30 bytes longer. Signs to the readers of last resort go every 0.3 s, and not every 0.5 s. A heavy load's readers make one call to each shard of their copy for each heartbeat.
+Each area's record is about 30 bytes longer. Signs to the readers of last resort go every 0.3 s, and not every 0.5 s. Under a heavy load, readers that share a node make one call to each shard of their copy for each heartbeat.

@@ -147,6 +147,11 @@ final class HistoryReader implements Reader {
   }
 
   @Override
+  public void sharesItsNode(boolean shares) {
+    tallies.sharesItsNode(shares);
+  }
+
+  @Override
   public void stop() {
     stopped = true;
     tallies.end();

@@ -102,6 +102,7 @@ final class ListTallies {
   private boolean hasHeartbeat;
   private boolean busy;
   private boolean ended;
+  private boolean sharesItsNode;
 
   ListTallies(
       RunSpec spec,
@@ -125,6 +126,10 @@ final class ListTallies {
   /** The copy's state at some time before the step under way. */
   CopyState earlierState() {
     return stateBeforeStep;
+  }
+
+  void sharesItsNode(boolean shares) {
+    sharesItsNode = shares;
   }
 
   /** Some changes were not listed. */
@@ -194,8 +199,9 @@ final class ListTallies {
   }
 
   /**
-   * Tokens come from all shards of a copy. So each of a fleet's many readers asks for them only
-   * where a stretch ends, and only if the second list that they save would cost more.
+   * Tokens come from all shards of a copy, and perhaps from the store's busiest node. So a fleet's
+   * reader asks for them only if its node has other areas too, only where a stretch ends, and only
+   * if the second list that they save would cost more.
    */
   private CompletableFuture<CopyState> stateAfter(List<Changes> heartbeats) {
     if (!oneOfAFleet) {
@@ -204,7 +210,8 @@ final class ListTallies {
     if (heartbeats.isEmpty()) {
       return CompletableFuture.completedFuture(state);
     }
-    return heldChanges() < (long) CHANGES_FOR_A_CALL * copy.store().partitions().size()
+    return !sharesItsNode
+            || heldChanges() < (long) CHANGES_FOR_A_CALL * copy.store().partitions().size()
         ? CompletableFuture.completedFuture(CopyState.UNKNOWN)
         : askForTokens()
             .applyToEither(

@@ -13,6 +13,9 @@ interface Reader {
     return 0;
   }
 
+  /** Is told whether its node reads other areas too. */
+  default void sharesItsNode(boolean shares) {}
+
   /** Takes no further step. Answers that are on their way are still judged. */
   default void stop() {}
 

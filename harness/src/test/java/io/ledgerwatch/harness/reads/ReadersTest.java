@@ -816,11 +816,12 @@ class ReadersTest {
   }
 
   @Test
-  void underAHeavyLoadAFleetsReadersListEachChangeOnce() {
+  void underAHeavyLoadAFleetsNodesWithSeveralAreasListEachChangeOnce() {
     accountShards = 6;
     spec = Specs.of(BANK, 1, 500, 1, 1, 18);
     startIdle(new CopyState("first", "1", "", 0), CopyKind.MEMBER);
-    Roster.of(spec).relayed().forEach(this::startNode);
+    Roster.of(spec).relayed().stream().limit(2).forEach(this::startNode);
+    run(2000);
     world.start("load").every(Duration.ofMillis(20), () -> transfer(400));
     run(1500);
 
