@@ -14,7 +14,6 @@ import io.ledgerwatch.wire.In;
 import io.ledgerwatch.wire.Loop;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -29,9 +28,6 @@ final class Carrier extends Tenure {
   /** It makes one entry for each answer of the resolver, so this bounds what it can carry. */
   private static final int ENTRY_BYTES = 4 << 20;
 
-  /** So that the resolver has one to rule on, while others wait for its log or for this node. */
-  private static final int OPEN_QUESTIONS = 3;
-
   private final ShardSplitter shards;
   private final int step;
   private final int group;
@@ -42,8 +38,7 @@ final class Carrier extends Tenure {
   private long version;
 
   private long askedAt;
-  private int openQuestions;
-  private CompletableFuture<?> lastAnswerTaken = CompletableFuture.completedFuture(null);
+  private boolean asking;
   private boolean owesRows;
 
   Carrier(
@@ -80,39 +75,26 @@ final class Carrier extends Tenure {
 
   @Override
   void work() {
-    if (openQuestions == OPEN_QUESTIONS || !hasRoom() || !leads()) {
+    if (asking || !hasRoom() || !leads()) {
       return;
     }
-    if (hasRequests() ? hasCome(askedAt + spacingNanos) : hasBeenIdle()) {
+    if (hasRequests() ? hasCome(askedAt + spacingNanos) : loop.nanoTime() - askedAt >= IDLE_NANOS) {
       ask(takeRequests(ENTRY_BYTES));
     }
   }
 
-  private boolean hasBeenIdle() {
-    return openQuestions == 0 && loop.nanoTime() - askedAt >= IDLE_NANOS;
-  }
-
-  /**
-   * Answers are taken in the order of their questions. Any order would be safe, but an answer that
-   * overtook another would make the other's grant void.
-   */
   private void ask(List<Request> requests) {
-    openQuestions++;
+    asking = true;
     askedAt = loop.nanoTime();
     Outline outline =
         Outline.of(group, committed().grants(), requests.stream().map(Request::batch).toList());
-    CompletableFuture<In> answer = resolver.call(CommitCalls.RESOLVE, outline.encode());
-    CompletableFuture<In> inTurn = lastAnswerTaken.thenCompose(earlier -> answer);
-    CompletableFuture<Void> taken = new CompletableFuture<>();
-    lastAnswerTaken = taken;
     loop.when(
-        inTurn,
+        resolver.call(CommitCalls.RESOLVE, outline.encode()),
         (reply, failure) -> {
-          openQuestions--;
+          asking = false;
           if (failure != null || !leads() || !take(reply, requests)) {
             requests.forEach(one -> one.answer(CommitCalls.refused(one.batch().size())));
           }
-          taken.complete(null);
           drain();
         });
   }
@@ -129,7 +111,7 @@ final class Carrier extends Tenure {
         log(open, nothing, committed -> {});
       }
     }
-    // This grant is void if the resolver got the questions in another order, or lost its disks.
+    // A resolver grants below this log's end only if its group has lost its disks.
     if (own == null || own.base() < version) {
       return false;
     }

@@ -27,7 +27,7 @@ record LogState(
   private static final int ENTRY_WEIGHT_BYTES = 4096;
 
   /** More than a carrier can fill between two answers of the resolver. */
-  private static final int FILLED_KEPT = 2 * Tenure.ENTRIES_IN_FLIGHT;
+  private static final int FILLED_KEPT = 8;
 
   /**
    * An order.

@@ -8,7 +8,6 @@ import io.ledgerwatch.wire.Out;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * What a carrier asks the resolver: transactions without their values.
@@ -88,11 +87,11 @@ record Outline(int group, List<Grant> logged, Longs ends, Longs keys, Longs stam
 
   /** A batch has about one stamp for each shard. So each is sent once, and then by its number. */
   private void writeStamps(Out out) {
-    Long2LongHashMap numbers = new Long2LongHashMap(0);
+    Map<Long, Integer> numbers = new HashMap<>();
     out.unsigned(stamps.size());
     for (int i = 0; i < stamps.size(); i++) {
-      long number = numbers.putIfAbsent(stamps.get(i), numbers.size() + 1L);
-      if (number == 0) {
+      Integer number = numbers.putIfAbsent(stamps.get(i), numbers.size() + 1);
+      if (number == null) {
         out.unsigned(0).signed(stamps.get(i));
       } else {
         out.unsigned(number);

@@ -20,10 +20,6 @@ final class Sequencer extends Tenure {
   private static final long ENTRY_SPACING_NANOS = Duration.ofMillis(4).toNanos();
 
   private static final int WORTH_AN_ENTRY_BYTES = 16 << 10;
-
-  /** Ruling on so many takes ten times as long as the entry for their grants. */
-  private static final int WORTH_A_GRANT_TRANSACTIONS = 32_000;
-
   private static final int ENTRY_BYTES = 5 << 18;
   private static final Duration CLOCK_PERIOD = Duration.ofMillis(20);
 
@@ -53,7 +49,7 @@ final class Sequencer extends Tenure {
     this.planted = planted;
     this.otherGroups = otherGroups;
     lostReplies = new LostReplies(loop, layout.seed(), this::commit);
-    grantSpacingNanos = Carrier.spacingNanos(layout) / 2;
+    grantSpacingNanos = Carrier.spacingNanos(layout);
     nextEntryAt = loop.nanoTime();
     nextGrantAt = nextEntryAt;
   }
@@ -103,18 +99,13 @@ final class Sequencer extends Tenure {
         propose(helpers.encode(resolved), committed -> answer(requests, resolved, committed));
       }
     }
-    // Each carrier has only a few questions open, which bounds these entries.
-    if (!asked.isEmpty() && (isWorthAGrant() || hasCome(nextGrantAt))) {
+    // Each carrier has one question open, which bounds these entries.
+    if (!asked.isEmpty() && hasCome(nextGrantAt)) {
       nextGrantAt = loop.nanoTime() + grantSpacingNanos;
       List<Asked> taken = asked;
       asked = new ArrayList<>();
       grant(taken);
     }
-  }
-
-  private boolean isWorthAGrant() {
-    return asked.stream().mapToInt(one -> one.outline.ends().size()).sum()
-        >= WORTH_A_GRANT_TRANSACTIONS;
   }
 
   private void grant(List<Asked> taken) {
@@ -123,11 +114,8 @@ final class Sequencer extends Tenure {
         resolver.rule(taken.stream().map(Asked::outline).toList(), lostReplies.isOn());
     Consumer<Boolean> answer =
         committed -> {
-          long through = ruled.proposal().follows();
           for (int i = 0; i < taken.size(); i++) {
-            Ruling ruling = ruled.rulings().get(i);
-            through = ruling.granted().stream().mapToLong(Grant::last).max().orElse(through);
-            tell(taken.get(i), ruling, through, committed);
+            tell(taken.get(i), ruled.rulings().get(i), committed);
           }
         };
     if (ruled.proposal().isEmpty()) {
@@ -137,12 +125,8 @@ final class Sequencer extends Tenure {
     }
   }
 
-  /**
-   * A grant that may not have committed is told to nobody, so the carrier may ask again.
-   *
-   * @param through the last version at the time of the ruling; later grants are for later questions
-   */
-  private void tell(Asked one, Ruling ruling, long through, boolean committed) {
+  /** A grant that may not have committed is told to nobody, so the carrier may ask again. */
+  private void tell(Asked one, Ruling ruling, boolean committed) {
     if (!committed) {
       one.reply.completeExceptionally(notLeader());
       return;
@@ -150,11 +134,7 @@ final class Sequencer extends Tenure {
     Out out = new Out(ruling.steps().length + 256);
     ruling.write(out);
     int group = one.outline.group();
-    Grant.write(
-        out,
-        committed().grants().stream()
-            .filter(open -> open.group() == group && open.last() <= through)
-            .toList());
+    Grant.write(out, committed().grants().stream().filter(open -> open.group() == group).toList());
     one.reply.complete(out);
   }
 

@@ -18,7 +18,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
  * entries are on their way, for the next entry. Its loop owns all state.
  */
 abstract class Tenure {
-  static final int ENTRIES_IN_FLIGHT = 16;
+  private static final int ENTRIES_IN_FLIGHT = 16;
   private static final Duration STEP_DOWN_TIME = Duration.ofSeconds(1);
 
   final Loop loop;

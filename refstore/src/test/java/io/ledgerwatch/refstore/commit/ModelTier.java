@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 final class ModelTier {
   private static final int GROUPS = 3;
   private static final int KEYS = 4;
-  private static final int OPEN_QUESTIONS = 3;
   private static final int STEPS = 400;
 
   /** The rule that is left out. */
@@ -31,8 +30,6 @@ final class ModelTier {
     HORIZON,
     /** A carrier logs an empty entry for each open grant whose rows it does not have. */
     VOIDS,
-    /** A carrier refuses the rows for a grant that it has already logged as empty. */
-    STAYS_VOID,
     /** A carrier asks even when it has nothing to commit. */
     IDLE_ASKS,
     /** A carrier settles only what its group has committed. */
@@ -106,7 +103,7 @@ final class ModelTier {
     } else if (draw < 20) {
       carrier.askIdly();
     } else if (draw < 23) {
-      carrier.asking.poll();
+      carrier.asking = null;
     } else if (draw < 26) {
       elect(group);
     } else if (draw < 50) {
@@ -123,7 +120,7 @@ final class ModelTier {
 
   private void recover() {
     for (int group = 1; group < GROUPS; group++) {
-      leader(group).asking.clear();
+      leader(group).asking = null;
       leader(group).askIdly();
     }
     do {
@@ -182,9 +179,7 @@ final class ModelTier {
     final List<Entry> assumed;
     final Map<Integer, Long> recent = new HashMap<>();
     final long horizon;
-
-    /** The open questions. They reach the resolver, and their answers come, in any order. */
-    final Queue<Object> asking = new ArrayDeque<>();
+    Object asking;
 
     Leader(int group) {
       this.group = group;
@@ -215,9 +210,9 @@ final class ModelTier {
     }
 
     void ask(Write write) {
-      if (asking.size() < OPEN_QUESTIONS) {
+      if (asking == null) {
         Object call = new Object();
-        asking.add(call);
+        asking = call;
         long logged = end(without == Without.COMMITTED_SETTLEMENTS ? assumed : committed);
         messages.add(() -> anyLeader(0).resolve(this, call, logged, write));
       }
@@ -232,12 +227,10 @@ final class ModelTier {
               && write.stamp <= end(assumed)
               && write.stamp >= recent.getOrDefault(write.key, horizon);
       long version = granted ? end(assumed) + 1 : Long.MAX_VALUE;
-      long through = granted ? version : end(assumed);
       Runnable answer =
           () -> {
             List<Long> open =
                 open(without == Without.COMMITTED_LISTS ? assumed : committed, carrier.group);
-            open.removeIf(later -> later > through);
             messages.add(() -> carrier.answered(call, open, version, granted ? write : null));
           };
       boolean waits = granted && without != Without.COMMITTED_GRANTS;
@@ -251,15 +244,16 @@ final class ModelTier {
     }
 
     void answered(Object call, List<Long> open, long version, Write write) {
-      if (!asking.remove(call)) {
+      if (!call.equals(asking)) {
         return;
       }
+      asking = null;
       for (long other : open) {
         if (other > end(assumed) && other < version && without != Without.VOIDS) {
           propose(new Entry(group, other, false, null), () -> {});
         }
       }
-      if (write != null && (version > end(assumed) || without == Without.STAYS_VOID)) {
+      if (write != null) {
         Runnable reply = () -> acknowledged.put(version, write);
         propose(new Entry(group, version, false, write), reply);
         if (without == Without.COMMITTED_ROWS) {
