@@ -13,6 +13,18 @@ Continuous integration has refused three submissions. Each refusal came from a t
 
 We know of no packaged release without it, and did not meet it again. In MariaDB's source the assertion is in the purge's choice of its next undo log, and `innodb_force_recovery = 2` starts no purge. Crash recovery still runs at that level, prepared transactions included, so the kill and the required pass are as before. The setting is in that test alone: for a user, the abort is a real finding.
 
+## The Go example on starved cores
+
+We repeated `theGoExamplePassesOnEtcd` on two cores of a machine whose load was about 150 on 32 cores. Some rounds also shared those two cores with other tests or builds.
+
+| the example | rounds | failed |
+|---|---|---|
+| reads earlier values itself | 10 | One, in which its watches swamped etcd. |
+| also keeps one watch of each member | 6 | One, in which no page of a scan came in time. |
+| also shrinks its pages | 10 | One, beside a whole run on PostgreSQL. |
+
+No round showed a wrong list again. In the last failure, the nodes stood still for up to 9 s at a time, no heartbeat committed in time for a minute, and the run ended inconclusive for that reason. We did not mend that, so the test still needs more than half of two busy cores. One weakness that we saw there remains: a new watch counts as silent until it has read the earlier values of its whole first message, and is given up after 15 s.
+
 ## What we got wrong
 
 - We expected that `PromisesIT` had lacked an unknown outcome of some kind. Its first scenario has over 500 of them, and the output named another scenario.
