@@ -20,7 +20,7 @@ All five now end within `max_pause` of their last progress. Three get the right 
 - **PostgreSQL** had two faults. [Its questions took many round trips](bugs/postgresql-round-trips.md), and queued until they failed. Once that was mended, [two streams were never settled](bugs/settling-began-again-for-ever.md). One snapshot still takes about 40 round trips in a row, or 20 to 25 s there, so a `max_pause` of 20 s leaves little room. A WAL stream can also time out when the links first slow, and is then opened again.
 - **Patroni** had [a gap in its history](bugs/postgresql-unlisted-file.md). The close had done all its work, and then waited out `max_pause`.
 - **MySQL** has [a bug](../docs/mysql-xa-optimize.md) that stops its replicas for good, so no verdict is possible. With both ingredients, the replicas stopped within seconds. The first 19 s of the close go to the workers, who look for their last commits on those replicas.
-- **The kind `sql`** had been [mended already](bugs/close-searched-each-new-snapshot.md). It was staged as a single run, and not as a warm seed.
+- **The kind `sql`** had been [mended already](bugs/close-searched-each-new-snapshot.md). The table has a single run. The warm campaign `warm-sql` of the promise check also held, in all four seeds.
 - **Sharded MongoDB** [began the same backlog again and again](bugs/shard-backlog-never-read.md), and [showed no progress while it read one](bugs/backlog-showed-no-progress.md).
 
 ## What is still open on shards
