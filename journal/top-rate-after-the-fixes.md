@@ -57,8 +57,9 @@ Seven tenths of the optimising compiler's time goes to libraries, so leaving the
 |---|---|---|
 | `examples/benchmark.toml`, in series 4 | 1,232, 1,356 | 1,186 |
 | the same with seed 90417, 2,500,000 accounts and skew 0.65 | 1,081, 1,268, 1,389 | 1,153, 1,220, 1,190 |
+| `examples/benchmark.toml` on a host that became very crowded after the first run | 1,117, 637, 591 | 641, 525, 586 |
 
-The first run on a fresh machine was always slow, and was always that of 0.6.0. Without it, the gap is 10 to 13%.
+On a quiet host the first run on a fresh machine was slow, and it was always that of 0.6.0. Without it, the gap in the first two rows is 10 to 13%. The last row says little.
 
 A cold run suffers too. A plan of 4 s on four cores committed 184,000, 198,000 and 238,000 with 0.6.0, and 141,000, 157,000 and 190,000 with the cheaper signatures. In its profile signing was the largest new cost, and the workers' second reads were an eighth of that. With plain HMAC and only the quick compiler, signing costs more still.
 
