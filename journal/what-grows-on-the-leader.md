@@ -12,6 +12,7 @@ The proof took about a byte for each unanswered transfer of the whole night, and
 
 The streams that are not retired go first, and then the latest. A stream is retired only after its worker has written another for a minute without handing in its replies. So only a replaced disk, or that of a log node which is away, can still have a reply for it.
 Each other stream keeps an outline of at most 16 entries, which says which of its transfers are left out. Without the outline, every old mark on every disk would have needed a log node's disk beside it.
+The last entry of an outline may span transfers that are on record. At first a closure did not answer for those, so a mark among them barred a pass for good. A model reviewer found that by reading.
 
 A host that has a reply to a transfer that was left out, and no disk with its closure, cannot call the run a pass. It notes a debt, which `collect` pays once it has both disks. An obstacle would have been simpler, but nothing takes one back.
 

@@ -105,14 +105,27 @@ public record Settlements(@JsonValue Map<Long, String> byStream) {
     return new Settlements(both);
   }
 
+  /**
+   * A closure is written whole. So one that settles the last transfer of an outline has all the
+   * others too, and the rest of the outline spans only transfers that are on record.
+   */
   private static String merge(String one, String other) {
-    return one.equals(other)
-        ? one
-        : pack(
-            inOrder(
-                Stream.of(one, other)
-                    .flatMap(packed -> unpack(packed).values().stream())
-                    .flatMap(Entry::singly)));
+    if (one.equals(other)) {
+      return one;
+    }
+    List<Entry> both =
+        Stream.of(one, other).flatMap(packed -> unpack(packed).values().stream()).toList();
+    long outlineEnd =
+        both.stream().filter(its -> its.outcome == LEFT_OUT).mapToLong(Entry::end).max().orElse(0);
+    boolean filled =
+        both.stream()
+            .anyMatch(
+                its -> its.outcome != LEFT_OUT && its.first < outlineEnd && outlineEnd <= its.end);
+    return pack(
+        inOrder(
+            both.stream()
+                .filter(its -> !filled || its.outcome != LEFT_OUT)
+                .flatMap(Entry::singly)));
   }
 
   public Finder finder() {

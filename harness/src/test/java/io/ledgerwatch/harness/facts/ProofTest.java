@@ -150,4 +150,23 @@ class ProofTest {
     assertThat(scattered).allMatch(finder::isLeftOut);
     assertThat(finder.isLeftOut(settled(OLDEST, 103))).isFalse();
   }
+
+  @Test
+  void aClosureThatReachesTheEndOfAnOutlineAlsoAnswersForItsGaps() {
+    List<Transfer> scattered =
+        settlements(OLDEST).stream().filter(one -> one.sequence() % 3 == 0).toList();
+    Saved outlined =
+        passed(
+            new Proof(90, Map.of(OLDEST, 100L + OPEN), Settlements.within(0, List.of(scattered))));
+    Testimony onRecord = toldOfACommit(OLDEST, 9001);
+    Testimony whole = new Testimony(OLDEST, List.of(), 0, Settlements.of(scattered));
+    Testimony earlier =
+        new Testimony(OLDEST, List.of(), 0, Settlements.of(scattered.subList(0, 9)));
+
+    assertThat(reasons(heard(outlined, onRecord, earlier, whole))).isEmpty();
+    assertThat(reasons(heard(outlined, onRecord, earlier)))
+        .containsExactly(ReasonCode.UNKNOWN_OUTCOMES);
+    assertThat(reasons(heard(outlined, toldOfACommit(OLDEST, 9000), whole)))
+        .containsExactly(ReasonCode.VIOLATION);
+  }
 }

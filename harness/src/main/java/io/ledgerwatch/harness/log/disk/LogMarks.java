@@ -63,16 +63,17 @@ public final class LogMarks {
         .toList();
   }
 
+  /** A closure that lacks an outcome is left out, as it would be taken for whole. */
   private Testimony testimony(long stream) {
-    Closure closure = closures.getOrDefault(stream, Closure.none(stream));
+    List<Transfer> settled =
+        List.copyOf(closures.getOrDefault(stream, Closure.none(stream)).settlements().values());
     return new Testimony(
         stints.getOrDefault(stream, stream),
         List.copyOf(marks.getOrDefault(stream, new ArrayDeque<>())),
         0,
-        Settlements.of(
-            closure.settlements().values().stream()
-                .filter(one -> one.outcome() != Outcome.UNKNOWN)
-                .toList()));
+        settled.stream().anyMatch(one -> one.outcome() == Outcome.UNKNOWN)
+            ? Settlements.NONE
+            : Settlements.of(settled));
   }
 
   private void take(LogEntry entry) {
