@@ -76,6 +76,14 @@ On 300 machines, before this change, a commit was lost while a third of the harn
 
 The 60 s for which the close waits to count a loss stay. That wait ends as soon as the log and the store are back, and a shorter one would only turn exact counts into lower bounds. No commit can be proven first while a log group has no quorum, since that group may know of an earlier loss.
 
+Two runs on 300 machines then had the finite close, and a cut of the machines' own network. At `"max"`, the run ended 19 s after the cut had healed. At 60,000 a second it was still closing after 50 s, under one leader, and was stopped:
+
+- The bug was reported 8 s after the heal, and the count was exact 11 s later.
+- A worker then had more to hand in, from 23 to 29 s after the heal, so the log was no longer final.
+- All the while, the looks at the members' sides settled nothing. The close waits for six of them, with pauses of up to 4 s.
+
+In a fleet whose log is closed, those looks now pause for 0.7 s, which saves up to 16 s. Why they settled nothing is not known. Our guess is that a member showed a heartbeat whose reply the busy leader had not taken yet, and so stayed a suspect. A look now waits 1.5 s for that reply. Neither change has run on a fleet.
+
 ## What is left
 
 - A successor still joins the receipts again from the last window that every cell had cleared. A lost commit keeps that window where it is.

@@ -21,6 +21,7 @@ import io.ledgerwatch.harness.facts.Facts;
 import io.ledgerwatch.harness.facts.Markers;
 import io.ledgerwatch.harness.facts.Progress;
 import io.ledgerwatch.harness.search.LongHistory;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,6 +47,7 @@ final class BranchExaminer {
 
   private static final int REMEMBERED = 64;
   private static final int MAX_ROWS = 128;
+  private static final Duration LATE_REPLY = Duration.ofMillis(1500);
 
   private final CopySource source;
   private final Windows windows;
@@ -263,12 +265,20 @@ final class BranchExaminer {
     return source
         .row(suspect.copy, Heartbeat.KEY)
         .thenApply(
-            row ->
-                row.map(values -> Heartbeat.read(values, 0))
-                        .filter(now -> now.ordinal() > then && isOnTheOnlyChain(now))
-                        .isPresent()
-                    ? Optional.empty()
-                    : copy);
+            row -> row.map(values -> Heartbeat.read(values, 0)).filter(now -> now.ordinal() > then))
+        .thenCompose(later -> acknowledgement(later).thenApply(waited -> later))
+        .thenApply(
+            later -> later.filter(this::isOnTheOnlyChain).isPresent() ? Optional.empty() : copy);
+  }
+
+  /**
+   * A fleet's leader is busy with the look, so a member often shows a heartbeat ahead of its reply.
+   */
+  private CompletableFuture<Void> acknowledgement(Optional<Heartbeat> shown) {
+    return source.auditors().cells().areMany()
+            && shown.filter(one -> sent.contains(one) && !isOnTheOnlyChain(one)).isPresent()
+        ? Futures.after(source.audit().scope(), LATE_REPLY)
+        : CompletableFuture.completedFuture(null);
   }
 
   private boolean isOnTheOnlyChain(Heartbeat heartbeat) {

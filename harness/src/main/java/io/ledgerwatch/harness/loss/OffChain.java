@@ -191,6 +191,10 @@ public final class OffChain implements Examiner {
    */
   public void advance(LossExaminer.Known known, Predicate<String> unexplained) {
     lapses.noteWhatIsShown();
+    // A fleet's looks take seconds, and once the log is closed there is no load to spare.
+    boolean hurry = known.logClosed() && source.auditors().cells().areMany();
+    branchLooks.hurry(hurry && !branches.isComplete());
+    lapseLooks.hurry(hurry && !lapses.isComplete());
     if (maySplit()) {
       branchLooks.start(known.logClosed(), () -> branches.look(known));
     }

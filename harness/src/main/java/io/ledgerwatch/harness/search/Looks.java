@@ -27,6 +27,7 @@ public final class Looks {
   private final ToLongFunction<String> madeEarlier;
   private final String name;
   private boolean busy;
+  private boolean hurried;
   private @Nullable Object counting;
   private int ended;
 
@@ -45,6 +46,11 @@ public final class Looks {
     this.madeEarlier = madeEarlier;
   }
 
+  /** While it hurries, the looks that are owed have only the shortest pause between them. */
+  public void hurry(boolean hurry) {
+    hurried = hurry;
+  }
+
   /** Starts a look if one is due. The count of looks begins anew when {@code counts} changes. */
   public void start(Object counts, Supplier<CompletableFuture<?>> look) {
     if (!counts.equals(counting)) {
@@ -61,7 +67,8 @@ public final class Looks {
         (done, failure) -> {
           Futures.crashOn(failure);
           ended++;
-          long pause = Math.min(LONGEST_PAUSE_NANOS, 4 * (loop.nanoTime() - startedAt));
+          long took = hurried && ended < MOST_OWED ? 0 : loop.nanoTime() - startedAt;
+          long pause = Math.min(LONGEST_PAUSE_NANOS, 4 * took);
           loop.schedule(Duration.ofNanos(Math.max(PAUSE_NANOS, pause)), () -> busy = false);
         });
   }
