@@ -21,7 +21,7 @@
 
 **What failed.** The first two changes were enough in the simulation. On four cores of a machine that was four times overloaded, leaders lasted for half a second at most and read nothing, and the bug still went unreported. That led to the other two. The quick takeover at first went only by a node's own memory, so restarted auditors did not use it, and stand-ins led in 45 of 70 schedules.
 
-The pause alone made one run worse. A worker notices a lost commit when it uses the slot again, and a paused worker does not. That run reported the bug after 31 s. We did not keep its logs, so this cause is likely and not proven.
+The pause alone made one run worse. A worker notices a lost commit when it uses the slot again, and a paused worker does not. That run reported the bug after 31 s. We did not keep its logs, so this cause is likely and not proven. In another run the pause lasted for over three minutes, because only a leader that had led for 2 s listed a pause. The leader that orders this one now lists it at once (`LoadTimerTest`).
 
 **Test.** `LateVerdictSimulationTest.aLostCommitIsReportedInTimeThoughTheLeadAuditorKeepsDying` was a known issue, and passes. See also `ReplacedLeadersSimulationTest`, `SettlingInTest`, `WorkersTest` and `ElectionTest`.
 

@@ -150,12 +150,14 @@ final class LoadTimer {
     time.hear(told.end());
     RunClock clock = clock();
     Unsettled recent = clock.told(told.plus(blackout.by(time)));
-    boolean unled =
-        clock.elapsedMillis() - ledMillis - recent.effort().end() > HEARING_MILLIS
-            && !SettlingIn.NONE_LASTS.equals(hindrance);
+    // Leaders that keep dying hold the load back themselves, and none may hear the workers out.
+    boolean held = SettlingIn.NONE_LASTS.equals(hindrance);
+    boolean unled = clock.elapsedMillis() - ledMillis - recent.effort().end() > HEARING_MILLIS;
     PauseFinder.Sight sight =
         new PauseFinder.Sight(
-            clock.elapsedMillis(), unled ? UNLED : hindrance, ledMillis > HEARING_MILLIS);
+            clock.elapsedMillis(),
+            unled && !held ? UNLED : hindrance,
+            held || ledMillis > HEARING_MILLIS);
     PauseFinder.Found found = finder.find(recent, clock.pauses(), sight);
     fullSinceMillis =
         found.loadMillis() < dueMillis()
