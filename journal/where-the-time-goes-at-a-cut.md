@@ -19,3 +19,11 @@ The hosts now meet and part by word, readers have substitutes, the close is fini
 2. Does the rate hold under the cut, and how long does a copy go unread?
 3. What do the open questions gain by themselves, and what does a shorter queue of the workers gain?
 4. With the machines' own network cut, how soon is a bug proven first, and how soon has every host ended?
+
+## The questions for the third visit, written before it
+
+In the second visit, the one run of 0.6.0 was quicker at `"max"` than any of the new build, and a failed run's close was slow after a real cut. Both have since had a change.
+
+1. In turn on the same 300 machines, what do 0.6.0 and the new build take for the main job, at `"max"`, and at `"max"` under the cut?
+2. With the machines' own network cut, does a failed run now end within 20 s of the cut's end, at both rates?
+3. If so, does the main job hold under that cut on 1,000 machines?
