@@ -30,3 +30,8 @@ That version left the bytes after the last whole block to HMAC. In a short run t
 - **The wrong guess** was that it would bring back most of the top rate. With it, `examples/benchmark.toml` was [still 10% slower than 0.6.0](top-rate-after-the-fixes.md).
 
 A library with native code would sign at the optimised speed on every node. None was tried.
+
+## What was chosen in the end
+
+On one machine, frames are not signed. The handshake there [leaves no way to stand between two nodes](bugs/masqueraded-loopback-stopped-every-run.md), and a process without root cannot write into another's connection. So a signature checked nothing that was not already certain.
+That argument had one gap: a node also sent its life when it dialled, so a stranger on a free port could learn it before the node listened. A caller's greeting now has no life, as `StrangerTest.aNodeThatDialsAStrangerDoesNotShowItsLife` shows. Between machines, every frame is still signed with HMAC-SHA256.

@@ -41,7 +41,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>On one machine no other process may stand between the two. The route is then the listener's
  * address, and the caller goes on only with a life that it has met before: see {@link Callee}. The
- * caller's address is no part of it, since a firewall may masquerade even the loopback.
+ * caller's address is no part of it, since a firewall may masquerade even the loopback. A node
+ * shows its life only as a listener, so nobody knows that life before the node has its port. With
+ * nobody between, frames need no seal.
  */
 final class Handshake extends ByteToMessageDecoder {
   private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
@@ -88,7 +90,7 @@ final class Handshake extends ByteToMessageDecoder {
     byte[] name = self.settings().self().getBytes(StandardCharsets.UTF_8);
     hello =
         ByteBuffer.allocate(LIFE_AND_NONCE_BYTES + 1 + name.length)
-            .putLong(self.life())
+            .putLong(callee == null ? self.life() : 0)
             .putLong(RANDOM.nextLong())
             .put((byte) name.length)
             .put(name)
@@ -155,7 +157,7 @@ final class Handshake extends ByteToMessageDecoder {
         context.writeAndFlush(Unpooled.wrappedBuffer(proof(known, false, hello, theirs)));
       }
       done = true;
-      boolean sealed = self.settings().tls() == null;
+      boolean sealed = !onOneMachine() && self.settings().tls() == null;
       context.pipeline().addLast(new FrameDecoder(self.queued(), sealed ? Seal.TAG_BYTES : 0));
       if (sealed) {
         context

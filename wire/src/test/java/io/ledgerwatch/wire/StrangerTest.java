@@ -69,6 +69,19 @@ class StrangerTest {
   }
 
   @Test
+  void aNodeThatDialsAStrangerDoesNotShowItsLife() throws Exception {
+    InetSocketAddress stranger = new InetSocketAddress(LOOPBACK, 2);
+    Handshake.Self a = new Handshake.Self(settings("a", false, stranger), QueuedBytes.OF_PROCESS);
+    Handshake.Way way = new Handshake.Way("secret", name -> List.of());
+    EmbeddedChannel calling =
+        end(
+            new InetSocketAddress(LOOPBACK, 1),
+            stranger,
+            Handshake.ofCaller(a, way, new Callee("b")));
+    assertThat(calling.<ByteBuf>readOutbound().readLong()).isNotEqualTo(a.life());
+  }
+
+  @Test
   void onOneMachineTheCallersAddressMayBeMasqueraded() throws Exception {
     InetSocketAddress listener = new InetSocketAddress(LOOPBACK, 2);
     Handshake.Self a = new Handshake.Self(settings("a", false, listener), QueuedBytes.OF_PROCESS);
