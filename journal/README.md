@@ -219,11 +219,19 @@ Unless an entry says otherwise, these were made with the audit that [one audit](
 - [Telling a commit that waits for its cut from one that will never get one](kept-commits.md)
 - [One lifecycle for all checks](one-lifecycle-for-checks.md)
 - [One result for a run, and a draw that asks what a run would take](one-result-for-a-run.md)
-- [Three tests that failed now and then](steady-tests.md)
+- [Tests that failed now and then](steady-tests.md)
 - [Steps on a host that can be cut anywhere](steps-that-can-be-cut.md)
 - [Which side of a fork survived](surviving-side-of-a-fork.md)
 - [Time limits that do not depend on the driver](time-limits.md)
 - [An eighth review of changed tests](eighth-review-of-changed-tests.md)
+- [A close that is finite, and outlives its leaders](a-finite-close.md)
+- [The closes on real stores that had been stopped](stopped-closes.md)
+- [What grows on the leader](what-grows-on-the-leader.md)
+- [The rate while a third is cut off](rate-under-a-cut.md)
+- [The time outside the load](outside-the-load.md)
+- [Where the time goes outside the load, and while a third is cut off](where-the-time-goes-at-a-cut.md)
+- [The top rate after the fixes](top-rate-after-the-fixes.md), with [its patch](open-questions.patch)
+- [Cheaper signatures](cheaper-signatures.md), built and taken out, with [its patch](cheaper-signatures.patch)
 
 ## Bugs
 

@@ -1,6 +1,6 @@
 # Cheaper signatures
 
-**Built, measured and taken out again.** Frames are signed with plain HMAC-SHA256. The code of the other path is in [cheaper-signatures.patch](cheaper-signatures.patch).
+**Built, measured and taken out again.** Between machines, frames are signed with plain HMAC-SHA256. On one machine they are not signed. The code of the other path is in [cheaper-signatures.patch](cheaper-signatures.patch).
 
 ## The problem
 

@@ -7,18 +7,28 @@ One entry for each: who found it, how it showed, its cause, the fix and its test
 
 Since 0.6.0:
 
+- [A backlog died with its reader, and a refused one was never read](backlog-died-with-its-reader.md)
 - [A backlog under load was never read back](backlog-was-never-read-back.md)
 - [Most of a busy worker's balances were never judged](balances-judged-by-sample.md)
 - [An isolation left the manager in reach, and a bridge cut nothing](cut-that-missed-its-links.md)
 - [A fault ended early, and the report gave its full length](fault-ended-early-and-counted.md)
 - [A fleet's load went on for 6 s with no reader of a key range](fleet-load-ran-with-no-readers.md)
+- [A fleet missed a brief wrong read just after a range had lost all its readers](fleet-read-late-after-losing-a-ranges-readers.md)
+- [A fleet passed though a copy had changed its past](fleet-reader-dropped-its-first-lists.md)
 - [A commit that was hidden for a second passed behind a slow link](hidden-commit-behind-a-slow-link.md)
 - [A run passed though an ingredient had never worked](ingredient-that-never-worked-passed.md)
 - [A fleet's jobs stopped for good with its first host](jobs-stopped-with-the-first-host.md)
 - [With a journal, a replica that kept or repeated a transfer passed](journal-hid-a-kept-transfer.md)
+- [A Kafka topic passed with an old value as a row's last record](kafka-lone-repeat.md)
+- [A Kafka record of no commit passed at the end of a run](kafka-unannounced-row-at-the-close.md)
 - [An outage of the store was put down to the harness, so `max_outage` was met](locked-table-blamed-on-the-harness.md)
+- [Members on one machine were given a partition that cut nothing](loopback-members-were-given-a-cut.md)
+- [No MongoDB secondary or follower was asked for its sum](mongodb-members-not-summed.md)
+- [Stale reads through a router passed](mongodb-reads-through-routers.md)
+- [At a low rate no retry raced its original](no-race-at-a-low-rate.md)
 - [The order of a copy that lagged by over 15 s was never checked](order-of-a-lagging-copy.md)
 - [A team's own `partition` or `isolate` could do nothing, and the run passed](own-cut-that-did-nothing.md)
+- [On MongoDB, the search of the past stalled the load and left balances unjudged](past-search-missed-sparse-positions.md)
 - [A host's rejoin ended a lasting fault for good](rejoin-ended-a-lasting-fault.md)
 - [A ledger that changed its accounts' currencies or keys passed](relabelled-accounts-passed.md)
 - [A throwaway member that broke down was repaired, and the run passed](repair-hid-a-members-breakdown.md)
@@ -27,14 +37,8 @@ Since 0.6.0:
 - [A campaign's seed passed with under a tenth of its load](seed-passed-with-a-sliver-of-its-load.md)
 - [Stale balances passed on a store that promises fresh reads](stale-balance-on-a-fresh-store.md)
 - [A slow fault damaged a further table, and the run passed](statements-closed-before-a-late-fault.md)
-- [`wipe` deleted the files of a running member](wipe-raced-the-supervisor.md)
-- [A Kafka topic passed with an old value as a row's last record](kafka-lone-repeat.md)
-- [A Kafka record of no commit passed at the end of a run](kafka-unannounced-row-at-the-close.md)
-- [At a low rate no retry raced its original](no-race-at-a-low-rate.md)
-- [No MongoDB secondary or follower was asked for its sum](mongodb-members-not-summed.md)
-- [Stale reads through a router passed](mongodb-reads-through-routers.md)
-- [Members on one machine were given a partition that cut nothing](loopback-members-were-given-a-cut.md)
 - [A leg that a ledger's trigger swallowed passed for a conflict](swallowed-leg-passed-for-a-conflict.md)
+- [`wipe` deleted the files of a running member](wipe-raced-the-supervisor.md)
 
 Since 0.4.0, by harm alone:
 
@@ -259,7 +263,9 @@ Another run's or owner's things were taken for this run's:
 Since 0.6.0:
 
 - [Empty answers used up a search's room](empty-answers-filled-a-search.md)
+- [A halted copy's finding named no commit, though its history was read later](halted-copy-kept-its-first-look.md)
 - [A loss got no commit, because the run ended while a log node was restarting](loss-counted-while-a-log-node-was-away.md)
+- [After an auditor was lost, damage behind slow scans was reported late or never](slow-scans-after-a-lost-auditor.md)
 
 Since 0.4.0, by harm alone:
 
@@ -335,12 +341,15 @@ Since 0.6.0:
 - [`collect` hid a fleet's violation behind one host's folder, or a full disk](collect-hid-a-fleets-violation.md)
 - [`collect` refused a night, or wrote no page, and merged two releases](collect-hid-a-parts-violation.md)
 - [A server's crash in an ingredient's rehearsal was called a bad plan](crash-in-a-rehearsal-was-a-bad-plan.md)
+- [A plain asynchronous failover blamed no copy](failover-blamed-no-copy.md)
 - [A loss blamed no copy, because the follower was taken for a side](follower-taken-for-a-side.md)
+- [Large runs put off the count of a loss, and the search for a split](large-runs-put-off-their-searches.md)
+- [With no tokens, a heartbeat that one member took alone was blamed on the others](lost-heartbeat-blamed-the-majority.md)
+- [One flaw gave two entries if its second strike looked like a wrong amount](missing-leg-then-wrong-amount.md)
+- [A member's proven rollback was called a missing commit](rollback-called-a-missing-commit.md)
 - [Two sound members were blamed for one that came back empty](sound-members-blamed-for-an-empty-one.md)
 - [Write skew was dropped if another violation followed](write-skew-before-another-bug.md)
 - [Write skew was never reported while a log group had no quorum](write-skew-with-no-quorum.md)
-- [One flaw gave two entries if its second strike looked like a wrong amount](missing-leg-then-wrong-amount.md)
-- [A plain asynchronous failover blamed no copy](failover-blamed-no-copy.md)
 
 Since 0.4.0, by harm alone:
 
@@ -407,12 +416,15 @@ A fixed time, or the wrong clock:
 
 Since 0.6.0:
 
+- [A cut of a third cost a fleet most of its rate, and was reported as time unread](cut-off-reader-came-back-with-a-backlog.md)
 - [A store that never came back was reported as recovered](dead-store-had-recovered.md)
+- [A fleet's console said "0 nodes down" while a third of its machines were cut off](fleet-console-said-no-node-was-down.md)
 - [A report lacked the last counts of its ingredients and errors](last-counts-never-saved.md)
 - [`lost.csv` listed payments that had survived, or none at all](lost-csv-listed-survivors.md)
 - [The list of what was not checked was cut at 50 sentences](not-checked-cut-at-fifty.md)
-- [Reads stayed with a deposed primary behind the writer's address](reads-stayed-with-a-deposed-primary.md)
 - [A kill that a supervisor ended was reported at full length beside another fault](overlapped-kill-reported-at-full-length.md)
+- [Reads stayed with a deposed primary behind the writer's address](reads-stayed-with-a-deposed-primary.md)
+- [The time unread could be too short, if a reader's word of the time was always late](time-unread-too-short-on-late-word.md)
 
 Since 0.4.0, by harm alone:
 
@@ -467,6 +479,7 @@ Since 0.6.0:
 
 - [Giving up a query killed an application's session on another server](cancel-killed-another-session.md)
 - [Tidying a copy of a run deleted data at the original's path](copy-of-a-run-wiped-the-original.md)
+- [A wipe that could not empty the folder left the member stopped for good](failed-wipe-froze-the-member.md)
 - [`full-disk` filled a container's root](full-disk-filled-the-root.md)
 - [An ingredient that comes along with another ran on a team's own cluster](implied-ingredient-reached-a-teams-cluster.md)
 - [Ctrl-C killed every member that `start` had brought back](interrupt-killed-restarted-members.md)
@@ -477,11 +490,11 @@ Since 0.6.0:
 - [A kill hit every member on the host, and a partition cut off ssh](member-known-by-its-port.md)
 - [A campaign whose folder was moved wrote over the next night's results](moved-campaign-wrote-into-the-next-night.md)
 - [A wipe destroyed the wrong member's data](prefix-led-to-the-wrong-member.md)
+- [Behind tunnels, a prefix that swapped two members was not refused](prefix-swapped-members-behind-tunnels.md)
 - [A shrink deleted a try that had found another violation](shrink-deleted-another-violation.md)
-- [Ctrl-C left a member frozen, or had it started on half of its files](step-on-a-host-cut-in-two.md)
 - [A step on a host failed if a watcher tidied its folder away](step-lost-its-folder.md)
+- [Ctrl-C left a member frozen, or had it started on half of its files](step-on-a-host-cut-in-two.md)
 - [A suspended run's job held a snapshot with no limit](suspended-job-kept-a-snapshot.md)
-- [A wipe that could not empty the folder left the member stopped for good](failed-wipe-froze-the-member.md)
 
 Since 0.4.0, by harm alone:
 
@@ -590,20 +603,28 @@ A race, or knowledge that ended with a process:
 
 Since 0.6.0:
 
+- [A copy showed no progress until it had served its whole backlog](backlog-showed-no-progress.md)
+- [A campaign drew a job that cannot work beside its shape](campaign-drew-a-job-that-cannot-work.md)
 - [A right read was never cleared, because the audit asked for history that it had not pinned](doubt-asked-for-unpinned-history.md)
+- [A job that compacts etcd failed nearly every time beside a short history](etcd-compaction-job-lost-every-race.md)
+- [The Go example listed changes without their earlier values](go-example-lost-earlier-values.md)
+- [The Go example swamped a starved etcd with watches](go-example-swamped-etcd.md)
 - [With a journal, a server's notices made every heartbeat unknown](journal-took-a-notice-for-a-warning.md)
+- [With a journal, a table that became a partition stopped the run](kept-table-stopped-the-heartbeats.md)
+- [Log nodes drowned in their settlements](log-nodes-drowned-in-settlements.md)
 - [A host that stood still left right balances unsettled](paused-host-lost-its-history.md)
 - [A new lead auditor looked for balances in history that its predecessor had released](pin-passed-the-kept-past.md)
+- [Behind a slow link, the audit of PostgreSQL fell further and further behind](postgresql-round-trips.md)
+- [Two rewrites of a table around a promotion made a sound run inconclusive](postgresql-unlisted-file.md)
 - [A worker's power loss made a sound run inconclusive](power-loss-left-a-lasting-suspicion.md)
 - [A sound night outgrew its own proof](proof-outgrew-a-frame.md)
 - [The heartbeat of RDS for MariaDB made a sound run inconclusive](rds-mariadb-housekeeping.md)
 - [A run could not pass once the readers' address led to the writer](readers-address-led-to-the-writer.md)
+- [A `--resume` that was refused made a finished night inconclusive](refused-resume-unfinished-a-night.md)
+- [A stream with many unknown outcomes was never settled on a slow store](settling-began-again-for-ever.md)
+- [The audit never worked off a backlog on sharded MongoDB](shard-backlog-never-read.md)
 - [A sound run was inconclusive if a copy's total came before the last heartbeat's reply](total-ahead-of-the-last-heartbeats-reply.md)
 - [An upgraded member of a throwaway MySQL group never rejoined](upgraded-member-had-another-group.md)
-- [A campaign drew a job that cannot work beside its shape](campaign-drew-a-job-that-cannot-work.md)
-- [A job that compacts etcd failed nearly every time beside a short history](etcd-compaction-job-lost-every-race.md)
-- [With a journal, a table that became a partition stopped the run](kept-table-stopped-the-heartbeats.md)
-- [A `--resume` that was refused made a finished night inconclusive](refused-resume-unfinished-a-night.md)
 
 Since 0.4.0, by harm alone:
 
@@ -698,8 +719,17 @@ A size, a number, a name or an option:
 
 Since 0.6.0:
 
+- [A busy leader gave way, or never ended the run](busy-leader-never-closed.md)
+- [A host that was cut off at the end waited long after the cut had healed](cut-off-host-outstayed-its-run.md)
 - [With a journal at a high rate, the audit could stop for good](journal-backlog.md)
+- [A lost commit went unreported while the lead auditor kept dying](lost-commit-outlived-its-leaders.md)
+- [Memory grew under faults](memory-grew-under-faults.md)
+- [Each new lead auditor forgave the audit's backlog, and paused the load by its own heap](new-leader-forgave-the-backlog.md)
+- [Damage at rest is reported late just after scans have slowed](scans-that-slow-suddenly.md)
 - [A silent server, or a lock, hung `run` and `doctor`](silent-server-hung-a-driver.md)
+- [A slow snapshot was timed as 0 s](slow-reading-timed-as-zero.md)
+- [A close that stood still waited ten times `max_pause`](stalled-close-waited-ten-times-over.md)
+- [A campaign's processes seemed to grow by 1 MB a run](warm-processes-seemed-to-grow.md)
 
 A guess was taken for a fact:
 
@@ -724,8 +754,10 @@ A fixed time, or the wrong clock:
 
 Since 0.6.0:
 
+- [No run started on a machine that masquerades its loopback](masqueraded-loopback-stopped-every-run.md)
 - [A throwaway MySQL 8.0.26 was refused for the settings that the run gave it](mysql-8.0.26-refused-for-our-settings.md)
 - [A relative `binary` started at the shell's folder, and a campaign's page blamed an index of another table](relative-binary-and-a-wrong-hint.md)
+- [A replaced first host was refused by its own run](replaced-first-host-was-refused.md)
 - [`--resume` gave up before it had restarted the members that the dead run had killed](resume-left-the-cluster-down.md)
 - [Firebird could not pass `doctor`](snapshot-ended-behind-the-driver.md)
 

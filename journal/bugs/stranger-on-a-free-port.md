@@ -8,3 +8,5 @@
 - **Test.** `StrangerTest.aCallerGivesNoProofThatAnotherNodeWouldTake` and `onOneMachineNobodyCanStandBetweenTwoNodes` failed before.
 - **Cost.** Signing lowers the top speed on one machine by about 6%, which is within the spread between runs. `examples/benchmark.toml` for 40 s on 32 cores, three runs of each build in turn, verified 1,505,000 a second before (1,219,000 to 1,568,000) and 1,414,000 after (1,363,000 to 1,460,000).
 - **A second cost,** which a model tester of this fix found: [no run started on a machine that masquerades its loopback](masqueraded-loopback-stopped-every-run.md). The life of the listener has since taken the place of the caller's address.
+
+Frames are now [signed only between machines](../cheaper-signatures.md#what-was-chosen-in-the-end).
