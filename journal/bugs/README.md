@@ -264,6 +264,7 @@ Since 0.6.0:
 
 - [Empty answers used up a search's room](empty-answers-filled-a-search.md)
 - [A halted copy's finding named no commit, though its history was read later](halted-copy-kept-its-first-look.md)
+- [No commit was named if a lost transfer's legs had survived](lost-legs-hid-the-commit.md)
 - [A loss got no commit, because the run ended while a log node was restarting](loss-counted-while-a-log-node-was-away.md)
 - [After an auditor was lost, damage behind slow scans was reported late or never](slow-scans-after-a-lost-auditor.md)
 

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param expected the weighted sum of the balances that those transfers leave
  * @param weight that of the balances that it has
  * @param balances the first few that differ; none if the verified snapshot is out of reach
- * @param first the earliest kept transfer that must lack a leg, with the position that it had
+ * @param first the earliest kept transfer that must lack a leg, with the position that it had; or
+ *     the first lost one, if the balances only have legs of lost transfers
  */
 public record SurvivorExhibit(
     String copy,

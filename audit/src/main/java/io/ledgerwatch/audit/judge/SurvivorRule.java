@@ -91,7 +91,7 @@ final class SurvivorRule {
     Transfer first =
         torn.stream()
             .flatMap(one -> Stream.ofNullable(((SurvivorExhibit) one.getValue().exhibit()).first()))
-            .filter(one -> one.version() < loss.badAt())
+            .filter(one -> one.version() <= loss.badAt())
             .min(Comparator.comparingLong(Transfer::version).thenComparing(Transfer::id))
             .orElse(null);
     return new Anomaly(

@@ -2,7 +2,6 @@ package io.ledgerwatch.audit.offchain;
 
 import io.ledgerwatch.audit.Decimal;
 import io.ledgerwatch.audit.Hash;
-import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
 import io.ledgerwatch.audit.TransferId;
@@ -62,7 +61,7 @@ public record SurvivorSearch(
         expectedWeight(),
         weight,
         wrong.stream().limit(MAX_BALANCES).toList(),
-        firstWithoutALeg(wrong, past, lostAt).orElse(null));
+        firstTorn(wrong, past, lostAt).orElse(null));
   }
 
   /** The same, where the copy's accounts are too many to hold. */
@@ -82,11 +81,7 @@ public record SurvivorSearch(
     return log.keptBy(copy).map(Transfer::receipt);
   }
 
-  /**
-   * Takes each wrong account back, leg by leg, until it has the balance that it has now. Legs may
-   * add up to nothing, so an earlier one can be gone too. Empty unless that explains every account.
-   */
-  private Optional<Transfer> firstWithoutALeg(
+  private Optional<Transfer> firstTorn(
       List<CopyStateMismatch.Balance> wrong, List<RecentReceipts.Place> past, long lostAt) {
     Map<Long, Long> errors = new HashMap<>();
     for (CopyStateMismatch.Balance row : wrong) {
@@ -102,19 +97,6 @@ public record SurvivorSearch(
       past.forEach(place -> unplaced.remove(place.id()));
       unplaced.values().forEach(one -> errors.keySet().removeAll(one.accounts()));
     }
-    Workload workload = new Workload(bank);
-    for (RecentReceipts.Place place : past) {
-      if (!errors.isEmpty() && place.position() < lostAt && log.isKept(copy, place.id())) {
-        Receipt it = workload.draw(place.id().stream(), place.id().sequence());
-        it.forEachLeg(
-            (account, move) ->
-                errors.computeIfPresent(account, (key, by) -> by == -move ? null : by + move));
-        if (errors.isEmpty()) {
-          return Optional.of(
-              Transfer.of(place.id().stream(), it, Outcome.COMMITTED, place.position(), false));
-        }
-      }
-    }
-    return Optional.empty();
+    return new TornLegs(new Workload(bank), past, id -> log.isKept(copy, id), lostAt).first(errors);
   }
 }

@@ -161,6 +161,14 @@ class CopyStateRuleTest {
   }
 
   @Test
+  void soIsTheFirstLostOneIfOnlyLostLegsSurvived() {
+    Exhibit ahead = new SurvivorExhibit("a", 1, 2, List.of(WRONG), transfer(COMMITTED, 50));
+
+    assertThat(after(entry(LOSS), entry(ahead)))
+        .containsOnly("LOST_HISTORY [a] UNPROVEN 50 (0,50]");
+  }
+
+  @Test
   void anotherFaultMayExplainThoseBalances() {
     Exhibit row = new RowExhibit("a", 1, List.of());
 
