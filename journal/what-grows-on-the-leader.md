@@ -13,6 +13,9 @@ The proof took about a byte for each unanswered transfer of the whole night, and
 The streams that are not retired go first, and then the latest. A stream is retired only after its worker has written another for a minute without handing in its replies. So only a replaced disk, or that of a log node which is away, can still have a reply for it.
 Each other stream keeps an outline of at most 16 entries, which says which of its transfers are left out. Without the outline, every old mark on every disk would have needed a log node's disk beside it.
 The last entry of an outline may span transfers that are on record. At first a closure did not answer for those, so a mark among them barred a pass for good. A model reviewer found that by reading.
+The first repair took a closure for whole once it had the outline's last transfer. But the closures of a stream merge as a union, so a disk may lack any settlement. A reply to that transfer was then compared with nothing, and the run could pass. That repair also set aside every closure with an unknown outcome, so a reply that contradicted one of its definite settlements was a debt and no violation. A model reviewer found both by reading.
+Dropping only the last entry would have left the same hole inside it. So that entry now has a checksum of the transfers that it stands for, and goes only when the closures settle exactly those. A disk gives all its definite outcomes again. `ProofTest.aClosureDoesNotAnswerForATransferThatItLacks` and `LogMarksTest.aSettlementWithoutAnOutcomeHidesNoOther` failed before.
+The checksum errs on the safe side. If the closures also settle a transfer in that span whose reply was handed in, it does not match, and a mark in a gap stays a debt.
 
 A host that has a reply to a transfer that was left out, and no disk with its closure, cannot call the run a pass. It notes a debt, which `collect` pays once it has both disks. An obstacle would have been simpler, but nothing takes one back.
 

@@ -91,12 +91,14 @@ public record Proof(long position, Map<Long, Long> ends, Settlements unheard)
         .flatMap(some -> some);
   }
 
+  /** The closures are merged first, since only together may they fill an outline. */
   private Settlements withTheClosuresOf(List<Testimony> some, List<Testimony> disks) {
     Set<Long> streams = some.stream().map(Testimony::stream).collect(Collectors.toSet());
-    return disks.stream()
-        .filter(one -> streams.contains(one.stream()))
-        .map(Testimony::closed)
-        .reduce(unheard, Settlements::merge);
+    return unheard.merge(
+        disks.stream()
+            .filter(one -> streams.contains(one.stream()))
+            .map(Testimony::closed)
+            .reduce(Settlements.NONE, Settlements::merge));
   }
 
   /**

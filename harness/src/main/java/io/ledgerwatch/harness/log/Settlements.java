@@ -13,12 +13,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
 
 /**
  * How some transfers were settled, in the least room that still lets any late reply be held against
@@ -43,7 +47,10 @@ public record Settlements(@JsonValue Map<Long, String> byStream) {
 
   private static final int LEFT_OUT = 3;
 
-  /** Beyond so many entries, the last one of an outline also spans what lies between the rest. */
+  /**
+   * Beyond so many entries, the last one of an outline also spans what lies between the rest. In
+   * place of a version, it then has a checksum of the sequence numbers that it stands for.
+   */
   private static final int OUTLINE_ENTRIES = 16;
 
   /** The transfers from one sequence number and below another, which were all settled alike. */
@@ -106,8 +113,8 @@ public record Settlements(@JsonValue Map<Long, String> byStream) {
   }
 
   /**
-   * A closure is written whole. So one that settles the last transfer of an outline has all the
-   * others too, and the rest of the outline spans only transfers that are on record.
+   * Once all that an entry of an outline stands for is settled, the rest of what it spans is on
+   * record. Only its checksum can tell, as a disk's closure may lack any of the settlements.
    */
   private static String merge(String one, String other) {
     if (one.equals(other)) {
@@ -115,17 +122,27 @@ public record Settlements(@JsonValue Map<Long, String> byStream) {
     }
     List<Entry> both =
         Stream.of(one, other).flatMap(packed -> unpack(packed).values().stream()).toList();
-    long outlineEnd =
-        both.stream().filter(its -> its.outcome == LEFT_OUT).mapToLong(Entry::end).max().orElse(0);
-    boolean filled =
-        both.stream()
-            .anyMatch(
-                its -> its.outcome != LEFT_OUT && its.first < outlineEnd && outlineEnd <= its.end);
-    return pack(
-        inOrder(
-            both.stream()
-                .filter(its -> !filled || its.outcome != LEFT_OUT)
-                .flatMap(Entry::singly)));
+    NavigableSet<Long> settled =
+        sequences(both.stream().filter(its -> its.outcome != LEFT_OUT))
+            .collect(Collectors.toCollection(TreeSet::new));
+    Predicate<Entry> filled =
+        its ->
+            its.outcome == LEFT_OUT
+                && its.version == checksum(settled.subSet(its.first, its.end).stream());
+    return pack(inOrder(both.stream().filter(filled.negate()).flatMap(Entry::singly)));
+  }
+
+  private static Stream<Long> sequences(Stream<Entry> entries) {
+    return entries.flatMap(one -> LongStream.range(one.first, one.end).boxed());
+  }
+
+  /** It is never 0. */
+  private static long checksum(Stream<Long> sequences) {
+    Out out = new Out();
+    sequences.forEachOrdered(out::unsigned);
+    CRC32 sum = new CRC32();
+    sum.update(out.toArray());
+    return sum.getValue() + 1;
   }
 
   public Finder finder() {
@@ -174,8 +191,12 @@ public record Settlements(@JsonValue Map<Long, String> byStream) {
   private static List<Entry> outline(List<Entry> entries) {
     List<Entry> all =
         joined(entries.stream().map(one -> new Entry(one.first, one.end, LEFT_OUT, 0)));
-    int last = Math.min(all.size(), OUTLINE_ENTRIES) - 1;
-    Entry rest = new Entry(all.get(last).first, all.get(all.size() - 1).end, LEFT_OUT, 0);
+    if (all.size() <= OUTLINE_ENTRIES) {
+      return all;
+    }
+    int last = OUTLINE_ENTRIES - 1;
+    long checksum = checksum(sequences(all.stream().skip(last)));
+    Entry rest = new Entry(all.get(last).first, all.get(all.size() - 1).end, LEFT_OUT, checksum);
     return Stream.concat(all.stream().limit(last), Stream.of(rest)).toList();
   }
 

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A night in which one worker has lost its disk again and again, with many transfers open. */
@@ -152,7 +153,32 @@ class ProofTest {
   }
 
   @Test
-  void aClosureThatReachesTheEndOfAnOutlineAlsoAnswersForItsGaps() {
+  void aClosureDoesNotAnswerForATransferThatItLacks() {
+    for (int size : List.of(3, 16, 17, 40)) {
+      List<Transfer> all =
+          IntStream.range(0, size).mapToObj(i -> settled(OLDEST, 101 + 4L * i)).toList();
+      Saved outlined =
+          passed(new Proof(90, Map.of(OLDEST, 100L + OPEN), Settlements.within(0, List.of(all))));
+      for (Transfer lacked : all) {
+        Transfer refused =
+            new Transfer(OLDEST, lacked.sequence(), 1, 2, 3, Outcome.ABORTED, 0, false);
+        Testimony reply = new Testimony(OLDEST, List.of(refused), 0);
+        List<Transfer> others = all.stream().filter(one -> !one.equals(lacked)).toList();
+        Testimony most = new Testimony(OLDEST, List.of(), 0, Settlements.of(others));
+        Testimony rest = new Testimony(OLDEST, List.of(), 0, Settlements.of(List.of(lacked)));
+
+        assertThat(reasons(heard(outlined, reply, most)))
+            .as("without %d of %d", lacked.sequence(), size)
+            .containsExactly(ReasonCode.UNKNOWN_OUTCOMES);
+        assertThat(reasons(heard(outlined, reply, most, rest)))
+            .containsExactly(ReasonCode.VIOLATION);
+        assertThat(reasons(heard(outlined, toldOfACommit(OLDEST, 163), most, rest))).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void aWholeClosureAlsoAnswersForTheGapsOfAnOutline() {
     List<Transfer> scattered =
         settlements(OLDEST).stream().filter(one -> one.sequence() % 3 == 0).toList();
     Saved outlined =

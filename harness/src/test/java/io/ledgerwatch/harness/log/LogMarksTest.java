@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.workload.Workload;
 import io.ledgerwatch.harness.log.disk.LogMarks;
 import java.io.IOException;
@@ -43,6 +44,22 @@ class LogMarksTest {
     assertThat(disk).hasSize(1).allMatch(Testimony::isOnlyAClosure);
     assertThat(disk.get(0).closed().finder().settlement(untold).map(Transfer::outcome))
         .contains(Outcome.COMMITTED);
+  }
+
+  @Test
+  void aSettlementWithoutAnOutcomeHidesNoOther() throws IOException {
+    Transfer definite = rig.commitUntold(writer);
+    Transfer unknown = rig.commitUntold(writer);
+    rig.untellable.add(TransferId.of(unknown));
+    rig.kill(Rig.WORKER);
+    rig.tend(4);
+
+    List<Testimony> disk = LogMarks.read(rig.disks.get("log-1"), new Workload(Rig.BANK));
+
+    assertThat(disk).hasSize(1);
+    Settlements.Finder closed = disk.get(0).closed().finder();
+    assertThat(closed.settlement(definite).map(Transfer::outcome)).contains(Outcome.COMMITTED);
+    assertThat(closed.settlement(unknown)).isEmpty();
   }
 
   private List<Long> marks() throws IOException {

@@ -8,6 +8,7 @@ import io.ledgerwatch.audit.IntentLogReader;
 import io.ledgerwatch.audit.Outcome;
 import io.ledgerwatch.audit.Receipt;
 import io.ledgerwatch.audit.Transfer;
+import io.ledgerwatch.audit.TransferId;
 import io.ledgerwatch.audit.workload.Bank;
 import io.ledgerwatch.harness.RunSpec;
 import io.ledgerwatch.harness.log.format.Unheard;
@@ -43,6 +44,10 @@ final class Rig {
   LogKeeper keeper;
   QuorumLog log;
   boolean slotsCanTell = true;
+
+  /** The transfers of which the slots cannot tell in any case. */
+  final List<TransferId> untellable = new ArrayList<>();
+
   private final Map<Long, Long> sequences = new HashMap<>();
 
   Rig() {
@@ -324,7 +329,10 @@ final class Rig {
 
   private CompletableFuture<List<Transfer>> settle(List<Transfer> open) {
     return CompletableFuture.completedFuture(
-        open.stream().map(one -> slotsCanTell ? settle(one) : one).toList());
+        open.stream()
+            .map(
+                one -> slotsCanTell && !untellable.contains(TransferId.of(one)) ? settle(one) : one)
+            .toList());
   }
 
   private Transfer settle(Transfer open) {

@@ -63,17 +63,16 @@ public final class LogMarks {
         .toList();
   }
 
-  /** A closure that lacks an outcome is left out, as it would be taken for whole. */
   private Testimony testimony(long stream) {
-    List<Transfer> settled =
-        List.copyOf(closures.getOrDefault(stream, Closure.none(stream)).settlements().values());
+    Closure closure = closures.getOrDefault(stream, Closure.none(stream));
     return new Testimony(
         stints.getOrDefault(stream, stream),
         List.copyOf(marks.getOrDefault(stream, new ArrayDeque<>())),
         0,
-        settled.stream().anyMatch(one -> one.outcome() == Outcome.UNKNOWN)
-            ? Settlements.NONE
-            : Settlements.of(settled));
+        Settlements.of(
+            closure.settlements().values().stream()
+                .filter(one -> one.outcome() != Outcome.UNKNOWN)
+                .toList()));
   }
 
   private void take(LogEntry entry) {
