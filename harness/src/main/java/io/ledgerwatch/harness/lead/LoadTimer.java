@@ -151,7 +151,7 @@ final class LoadTimer {
     RunClock clock = clock();
     Unsettled recent = clock.told(told.plus(blackout.by(time)));
     // Leaders that keep dying hold the load back themselves, and none may hear the workers out.
-    boolean held = SettlingIn.NONE_LASTS.equals(hindrance);
+    boolean held = SettlingIn.NOT_CAUGHT_UP.equals(hindrance);
     boolean unled = clock.elapsedMillis() - ledMillis - recent.effort().end() > HEARING_MILLIS;
     PauseFinder.Sight sight =
         new PauseFinder.Sight(

@@ -27,10 +27,10 @@ final class SettlingIn {
   /** A leader that lasts so long has measured the audit, and paces the load by that. */
   private static final Duration MEASURING = Duration.ofSeconds(5);
 
-  static final Reason NONE_LASTS =
+  static final Reason NOT_CAUGHT_UP =
       new Reason(
           ReasonCode.AUDIT_BEHIND,
-          "The audit is too far behind the load, and no lead auditor has lasted long enough to catch up.");
+          "The audit is too far behind the load, and a new lead auditor has not yet caught up.");
 
   private final Loop loop;
   private final boolean large;
@@ -57,6 +57,6 @@ final class SettlingIn {
 
   /** Why load must pause, or null. */
   @Nullable Reason hindrance(Audit audit) {
-    return measured || audit.inheritedBacklog().compareTo(FAR_BEHIND) < 0 ? null : NONE_LASTS;
+    return measured || audit.inheritedBacklog().compareTo(FAR_BEHIND) < 0 ? null : NOT_CAUGHT_UP;
   }
 }

@@ -19,10 +19,11 @@ class LoadTimerTest {
     newLeadersTimer().start();
     run.run(10);
 
-    newLeadersTimer().tick(50, new HeardWorkers(run.term(), () -> 0), SettlingIn.NONE_LASTS, true);
+    newLeadersTimer()
+        .tick(50, new HeardWorkers(run.term(), () -> 0), SettlingIn.NOT_CAUGHT_UP, true);
 
     assertThat(run.keeper.facts().clock().pauses())
         .singleElement()
-        .matches(pause -> pause.ongoing() && pause.reason().equals(SettlingIn.NONE_LASTS));
+        .matches(pause -> pause.ongoing() && pause.reason().equals(SettlingIn.NOT_CAUGHT_UP));
   }
 }
