@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ledgerwatch.api.Commits;
 import io.ledgerwatch.api.Commits.Status;
+import io.ledgerwatch.api.LatestRows;
+import io.ledgerwatch.api.Transactions;
 import io.ledgerwatch.hosted.Strike;
+import io.ledgerwatch.refstore.feed.Numbers;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +53,36 @@ class CommitGroupsTest {
     }
   }
 
+  /** The first group cannot commit for a while, so the carriers' questions stay open. */
+  @Test
+  void everyAnswerIsTrueWhenOpenQuestionsOutliveTheirResolver() throws Exception {
+    try (Bank bank = new Bank(dir, Map.of(), 3)) {
+      bank.open(100);
+      bank.commit();
+      Map<Long, CompletableFuture<Commits>> answers = new HashMap<>();
+      String resolver = bank.leader(1);
+      writeNewRows(bank, answers);
+      RefStoreLayout.COMMIT_NODES.stream()
+          .filter(node -> !node.equals(resolver))
+          .forEach(bank.cutOff()::add);
+      writeNewRows(bank, answers);
+      bank.stop(resolver);
+      bank.cutOff().clear();
+      writeNewRows(bank, answers);
+      answers.values().forEach(CompletableFuture::join);
+      bank.commit();
+
+      for (String copy : bank.store.copies()) {
+        Map<Long, String> rows = bank.rows(copy);
+        answers.forEach(
+            (key, answer) ->
+                assertThat(answer.join().status(0))
+                    .isIn(
+                        Status.UNKNOWN, rows.containsKey(key) ? Status.COMMITTED : Status.REFUSED));
+      }
+    }
+  }
+
   @Test
   void aCommitThatIsTornAcrossGroupsGetsItsCreditLater() throws Exception {
     try (Bank bank = new Bank(dir, Map.of("shared_versions", "true", "timestamps", "true"), 3)) {
@@ -64,6 +99,22 @@ class CommitGroupsTest {
       assertThat(total(bank.rows("primary", strike.version() - 1))).isEqualTo(100 * Bank.ACCOUNTS);
       assertThat(total(bank.rows("primary", strike.version()))).isLessThan(100 * Bank.ACCOUNTS);
     }
+  }
+
+  /** Sends one batch after another, and waits for no answer. */
+  private static void writeNewRows(Bank bank, Map<Long, CompletableFuture<Commits>> answers) {
+    byte[] receipt = Numbers.text("0 0 0 1");
+    int enough = answers.size() + 20;
+    Bank.until(
+        () -> {
+          long key = Bank.SLOT + 100 + answers.size();
+          Transactions batch = new Transactions(1);
+          LatestRows read = bank.store.readLatest(new long[] {key}).get();
+          batch.write(key, read, 0, receipt, receipt.length);
+          batch.end();
+          answers.put(key, bank.store.commit(batch));
+          return answers.size() == enough;
+        });
   }
 
   private static long total(Map<Long, String> rows) {
