@@ -51,7 +51,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
    * @param addresses gives the address of a node by name, each time that it is dialled
    * @param secret what every node of the run knows, and nobody else
    * @param exposed whether traffic may leave the machine, and so have its addresses translated
-   * @param tls null to sign each frame instead
+   * @param tls null for none. Each frame is then signed, if traffic is {@code exposed}
    * @param threads how many network threads to run
    */
   public record Settings(

@@ -27,6 +27,7 @@ class StrangerTest {
   private static final Method ECHO = new Method("echo");
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
   private static final int GREETING_BYTES = 16 + 1 + 1;
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private final List<AutoCloseable> opened = new ArrayList<>();
   private final List<String> heard = new CopyOnWriteArrayList<>();
@@ -56,12 +57,13 @@ class StrangerTest {
 
   @Test
   void aConnectionThatWasTakenWhileTheNodeWasDownIsNotUsedOnceItIsBack() throws IOException {
-    ServerSocket port = own(new ServerSocket(0, 1, LOOPBACK));
+    ServerSocket port = strangersPort();
     InetSocketAddress taken = new InetSocketAddress(LOOPBACK, port.getLocalPort());
+    SocketNetwork comingBack = echoing("b", false, taken);
     CompletableFuture<In> call = call(node("a", false, taken));
     Socket caller = own(port.accept());
     port.close();
-    echoing("b", false, taken).listen(taken);
+    comingBack.listen(taken);
     relay(caller, taken.getPort(), bytes -> bytes);
 
     assertThat(call.join().text()).isEqualTo("fail");
@@ -132,7 +134,7 @@ class StrangerTest {
 
   private CompletableFuture<In> callThroughTheStranger(
       String listener, boolean exposed, UnaryOperator<String> change) throws IOException {
-    ServerSocket port = own(new ServerSocket(0, 1, LOOPBACK));
+    ServerSocket port = strangersPort();
     InetSocketAddress taken = new InetSocketAddress(LOOPBACK, port.getLocalPort());
     int realPort =
         echoing(listener, exposed, taken).listen(new InetSocketAddress(LOOPBACK, 0)).getPort();
@@ -142,6 +144,12 @@ class StrangerTest {
       relay(own(port.accept()), realPort, change);
     }
     return call;
+  }
+
+  private ServerSocket strangersPort() throws IOException {
+    ServerSocket port = own(new ServerSocket(0, 1, LOOPBACK));
+    port.setSoTimeout((int) PATIENCE.toMillis());
+    return port;
   }
 
   private SocketNetwork echoing(String name, boolean exposed, InetSocketAddress peer) {
@@ -156,7 +164,7 @@ class StrangerTest {
   }
 
   private static CompletableFuture<In> call(SocketNetwork caller) {
-    return caller.call("b", ECHO, new Out().text("fail"), Duration.ofSeconds(30));
+    return caller.call("b", ECHO, new Out().text("fail"), PATIENCE);
   }
 
   private void relay(Socket caller, int realPort, UnaryOperator<String> change) throws IOException {
