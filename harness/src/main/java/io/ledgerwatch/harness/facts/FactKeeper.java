@@ -11,7 +11,6 @@ import io.ledgerwatch.wire.Loop;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -43,7 +42,6 @@ public final class FactKeeper {
   private Facts facts;
   private LeaderView view;
   private boolean saving;
-  private final List<CompletableFuture<Void>> awaitingSave = new ArrayList<>();
 
   /** When this process first had an exhibit of each subject, by its loop's clock. */
   private final Map<String, Long> knownAt = new HashMap<>();
@@ -133,14 +131,6 @@ public final class FactKeeper {
     learn(Facts.of(Owed.payment(id)));
   }
 
-  /** Completes, on the loop, once all that is known now is on this node's disk. */
-  public CompletableFuture<Void> whenSaved() {
-    CompletableFuture<Void> onDisk = new CompletableFuture<>();
-    awaitingSave.add(onDisk);
-    save();
-    return onDisk;
-  }
-
   /** Notes that a check has failed. From now on no leader's pass holds. */
   public void suspect(Check check, long position) {
     if (facts.suspicion() == null) {
@@ -164,12 +154,7 @@ public final class FactKeeper {
 
   /** A write that fails is tried at the next news. */
   private void save() {
-    if (saving) {
-      return;
-    }
-    List<CompletableFuture<Void>> covered = List.copyOf(awaitingSave);
-    if (facts.substance().equals(saved.substance())) {
-      release(covered);
+    if (saving || facts.substance().equals(saved.substance())) {
       return;
     }
     saving = true;
@@ -180,16 +165,10 @@ public final class FactKeeper {
           if (failure == null && done) {
             saved = next.facts();
             saving = false;
-            release(covered);
             save();
           } else {
             loop.schedule(Duration.ofSeconds(1), () -> saving = false);
           }
         });
-  }
-
-  private void release(List<CompletableFuture<Void>> covered) {
-    awaitingSave.subList(0, covered.size()).clear();
-    covered.forEach(one -> one.complete(null));
   }
 }

@@ -92,11 +92,6 @@ public final class SuspicionBook {
     return latest;
   }
 
-  /** A copy's tail token from before the reads that are under way; empty if none is known. */
-  synchronized String earlierTail(String copy) {
-    return earlier.tails.getOrDefault(copy, "");
-  }
-
   synchronized Suspicion raise(@Nullable String copy, Suspicion.Stage stage) {
     Suspicion next = new Suspicion(origin, ++raised, copy, earlier.verified, stage);
     save(all.with(next));
