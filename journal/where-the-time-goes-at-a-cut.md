@@ -40,7 +40,7 @@ It is of the first pair of runs of each plan.
 | | the main job, before | after | `"max"` with the cut, before | after |
 |---|---|---|---|---|
 | **it took** | **95.9 s** | **85.8 s** | **163.6 s** | **141.5 s** |
-| the limit, [as counted before](where-the-time-goes.md#the-table) | 62 s | 62 s | 57 s for its 131,000,000 transfers | 50 s for its 109,000,000 |
+| the limit, [as counted before](where-the-time-goes.md#the-table) | 62 s | 62 s | 55 s for its 131,000,000 transfers | 48 s for its 109,000,000 |
 | start: half, 90%, last | 2.1, 3.2, 4.7 | 2.2, 3.3, 5.7 | 2.1, 3.2, 4.5 | 2.1, 3.2, 6.4 |
 | opening | 20.3, 21.3, 22.1 | 19.3, 19.9, 20.6 | 42.5, 43.4, 43.9 | 24.3, 24.5, 25.7 |
 | load | 82.5, 83.5, 83.8 | 80.5, 80.8, 81.0 | 146.0, 146.6, 147.0 | 132.3, 132.8, 133.1 |

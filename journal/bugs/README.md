@@ -491,6 +491,7 @@ Since 0.6.0:
 - [A kill hit every member on the host, and a partition cut off ssh](member-known-by-its-port.md)
 - [A campaign whose folder was moved wrote over the next night's results](moved-campaign-wrote-into-the-next-night.md)
 - [A wipe destroyed the wrong member's data](prefix-led-to-the-wrong-member.md)
+- [Any local user can join a loopback fleet that has no token](loopback-fleet-has-no-secret.md)
 - [Behind tunnels, a prefix that swapped two members was not refused](prefix-swapped-members-behind-tunnels.md)
 - [A shrink deleted a try that had found another violation](shrink-deleted-another-violation.md)
 - [A step on a host failed if a watcher tidied its folder away](step-lost-its-folder.md)
